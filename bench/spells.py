@@ -38,6 +38,8 @@ JOB, BLOCK_SECONDS, BEAM_BYTES = "observation", 262144 / 2.5e6, 65536
 CORES, WORKERS_OF_A_MACHINE, MACHINES_OF_A_DOMAIN, SPARES = 4, 2, 8, 4
 # The seconds of the record at which each kind of run began.
 STARTS = {"unpaced": 59, "paced": 0}
+# The machines run for so many seconds before the job, so that their workers know their speeds.
+LEAD_IN = 3
 # `Model` in `hollow/src/machine.rs` explains these. `fixed` is the cores that a machine takes with no job.
 COSTS = {
     "stage_cost": 1.6,
@@ -105,7 +107,7 @@ class Run:
         self.options, self.is_paced, self.epoch = options, kind == "paced", time.time()
         self.clock = {"factor": options.dilation, "epoch": self.epoch}
         os.environ["KAHN_HOLLOW"] = json.dumps({"clock": self.clock})
-        speeds = chosen_speeds(options, STARTS[kind] if options.start is None else options.start)
+        speeds = chosen_speeds(options, (STARTS[kind] if options.start is None else options.start) - LEAD_IN)
         self.machines = [Machine(folder, number, each) for number, each in speeds.items()]
         self.cluster = Cluster(folder, threads=2, memory=options.memory)
         self.blocks = round(options.seconds / BLOCK_SECONDS)
@@ -158,6 +160,7 @@ class Run:
         phases = random.Random(options.seed)
         for machine in self.machines:
             machine.begin(time.monotonic() / options.dilation - phases.random() / 4)
+        time.sleep(LEAD_IN * options.dilation)
         workers = len(cluster.workers) - SPARES
         cluster.submit(network, "--workers", workers, *["--no-balancing"] * options.no_balancing)
         beams = Arrivals(cluster.store, JOB, "beam_0", BEAM_BYTES)
@@ -195,9 +198,21 @@ class Run:
             lines.append(
                 f"lag: median {percentile(lags, 50):.2f} s, slowest 1% {percentile(lags, 99):.2f} s; {course}"
             )
-        events = map(json.loads, self.cluster.call("events", JOB, "--json").splitlines())
-        counts = Counter(event["event"] for event in events)
-        return [*lines, f"moves: {counts['move']}; all events: {dict(counts)}", *self.loads()]
+        return [*lines, *self.changes(), *self.loads()]
+
+    def changes(self) -> list[str]:
+        events = [json.loads(line) for line in self.cluster.call("events", JOB, "--json").splitlines()]
+        changes = [event for event in events if event["event"] in ("move", "recovery")]
+        moves = [
+            event["paused_ms"] for event in changes if event["event"] == "move" and event.get("replaced")
+        ]
+        restarts = [event["cause"] for event in changes if not event.get("replaced")]
+        took = f", in {percentile(moves, 50):.0f} ms at the median" if moves else ""
+        counts = dict(Counter(event["event"] for event in events))
+        return [
+            f"seats moved: {len(moves)}{took}; whole restarts: {len(restarts)}; all events: {counts}",
+            *(f"restarted: {cause}" for cause in restarts[:3]),
+        ]
 
     def loads(self) -> list[str]:
         """Between the first tenth of the beams and the last."""

@@ -49,6 +49,8 @@ pub enum Directive {
     TakeOver(BTreeMap<ProcessId, crate::ledger::SinkPosition>),
     /// Before the start: the job has turned out not to follow the clock, so keep no tokens and raise no floors.
     KeepNothing,
+    /// The same, but only until it is told of a [`Directive::Keeper`]. So it keeps the sums that floors would need.
+    KeepNothingYet,
     /// These processes are in a true deadlock, or can reach no sink that is still running. Each was seen so in
     /// some epoch. A later life of it goes on, since it may have yet to write again what its readers need.
     Stick(BTreeMap<ProcessId, crate::lives::Epoch>),

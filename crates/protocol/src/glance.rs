@@ -8,6 +8,7 @@ use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use crate::time::{MILLISECOND, Time};
+use crate::usage::StageId;
 
 /// The time between two glances. It is no round number, so that they don't keep step with a paced source.
 pub const TICK: Time = 197 * MILLISECOND;
@@ -68,6 +69,19 @@ impl Scene {
     }
 }
 
+/// What a shard's processes of one stage have done since its start.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Firings {
+    /// The stage.
+    pub stage: StageId,
+    /// How many of its processes are here, and may fire again.
+    pub processes: u32,
+    /// Their firings.
+    pub count: u64,
+    /// The time in those, by the clock.
+    pub nanoseconds: Time,
+}
+
 /// A [`Scene`] that stays packed until someone asks what holds the job up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Glance {
@@ -79,14 +93,22 @@ pub struct Glance {
     pub busy: Time,
     /// For how long it has run.
     pub elapsed: Time,
+    /// The same stages in every glance of a shard, in the same order.
+    pub firings: Vec<Firings>,
     scene: Bytes,
 }
 
 impl Glance {
     /// Takes the fields of the same names.
-    pub fn new(thread: u32, tick: Tick, [busy, elapsed]: [Time; 2], scene: &Scene) -> Self {
+    pub fn new(
+        thread: u32,
+        tick: Tick,
+        [busy, elapsed]: [Time; 2],
+        firings: Vec<Firings>,
+        scene: &Scene,
+    ) -> Self {
         let scene = postcard::to_stdvec(scene).expect("a vector has room").into();
-        Self { thread, tick, busy, elapsed, scene }
+        Self { thread, tick, busy, elapsed, firings, scene }
     }
 
     /// Unpacks it.

@@ -1,6 +1,6 @@
 //! Noting what each process is doing, at the moments at which every other shard does.
 
-use kahn_protocol::glance::{Doing, Glance, Scene, Sight, TICK};
+use kahn_protocol::glance::{Doing, Firings, Glance, Scene, Sight, TICK};
 use kahn_protocol::time::{NEVER, Time};
 
 use crate::channels::Far;
@@ -58,10 +58,22 @@ impl Shard {
             self.slot.thread,
             tick,
             [busy, elapsed],
+            self.firings(),
             &scene,
         )));
         (self.glances.at, self.glances.spent) = (self.now, spent);
         self.await_glance();
+    }
+
+    fn firings(&self) -> Vec<Firings> {
+        let mut all = Vec::from_iter(self.processes.tallies().iter().map(|tally| Firings {
+            stage: tally.stage,
+            processes: 0,
+            count: tally.firings,
+            nanoseconds: tally.nanoseconds,
+        }));
+        self.processes.iter().filter(|it| it.is_open()).for_each(|it| all[it.tally].processes += 1);
+        all
     }
 
     fn doing(&self, process: &Process) -> Doing {

@@ -24,7 +24,7 @@ impl Shard {
             older = self.older.review(self.now, &self.processes, &self.channels, &mut self.outbox);
             // Only now may it be known that a branch can be written again.
             self.lend();
-            if self.channels.keeps() {
+            if self.channels.keeps() && !self.channels.is_dormant {
                 self.alarms.set(self.older.due_at(), Alarm::Turn);
             }
         }

@@ -53,20 +53,23 @@ impl<'a> Depths<'a> {
         if has_run_out || !is_paced && planner.workers.len() < FEWEST_UNPACED_WORKERS {
             Self { part: 0.0, ..whole }
         } else if is_paced && planner.keeps() {
-            Self { part: whole.part_that_can_be_kept(slots), ..whole }
+            Self { part: whole.part_that_can_be_kept(slots, planner.pace().unwrap_or(1.0)), ..whole }
+        } else if planner.job.may_outrun_machines(planner.workers) {
+            // Its pace is not known, but its full queues hold far more than its floors trail by.
+            Self { part: whole.part_that_can_be_kept(slots, 0.0), ..whole }
         } else {
             whole
         }
     }
 
-    fn part_that_can_be_kept(&self, slots: &[Slot]) -> f64 {
+    fn part_that_can_be_kept(&self, slots: &[Slot], pace: f64) -> f64 {
         let Planner { graph, hosts, .. } = self.planner;
         let longest = |sort: fn(&Self, &GraphChannel) -> f64| {
             graph.channels.iter().map(|channel| sort(self, channel)).fold(0.0, f64::max)
         };
         // On its way a token may wait in one queue of each sort.
         let deepest = longest(Self::for_waiting) + longest(Self::for_exchange);
-        let always = KEPT_SECONDS * self.planner.pace().unwrap_or(1.0);
+        let always = KEPT_SECONDS * pace;
         // By worker: the bytes that it has left for deep queues, and those that they would have it keep.
         let mut kept = Vec::from_iter(hosts.iter().map(|host| (host.memory as f64 / FLOOR_PARTS, 0.0)));
         for channel in &graph.channels {

@@ -303,7 +303,8 @@ impl Planner<'_> {
 
     /// As [`ShardPlan::keeps`].
     pub(super) fn keeps(&self) -> bool {
-        self.workers.len() > 1 && !self.audit && self.job.may_follow_clock()
+        let follows_clock = self.workers.len() > 1 && self.job.may_follow_clock();
+        !self.audit && (follows_clock || self.job.may_outrun_machines(self.workers))
     }
 
     /// The weight of the tokens that each process starts with, on each of its channels.

@@ -575,6 +575,9 @@ impl Run {
                 self.resume_output(io.now, keeper);
             }
             Directive::KeepNothing => self.floors = Raising::default(),
+            Directive::KeepNothingYet if self.started.is_some() => return,
+            Directive::KeepNothingYet => self.floors.is_dormant = true,
+            Directive::Keeper(keeper) if self.floors.is_dormant => self.floors.set_keeper(keeper),
             Directive::Keeper(keeper) => return self.floors.set_keeper(keeper),
             Directive::RaiseFloors => return self.floors.urge(io),
             Directive::Checkpoint { number, committed, .. } => {

@@ -342,6 +342,13 @@ impl Job {
         self.is_paced || !self.submission.live_sources.is_empty() || self.started_run == 0
     }
 
+    /// Whether a run on these workers takes up floors once a machine is slow, even if it follows no clock, so that seats
+    /// can leave that machine.
+    pub fn may_outrun_machines(&self, workers: &[Contact]) -> bool {
+        let is_spread = workers.iter().any(|worker| worker.address.ip() != workers[0].address.ip());
+        self.options.balance && is_spread || !self.lives.is_empty()
+    }
+
     /// Whether it has given its last checkpoint up for the one before.
     pub fn has_fallen_back(&self) -> bool {
         self.spare_checkpoint.as_ref().map(id_of) > self.checkpoint.as_ref().map(id_of)
@@ -499,7 +506,7 @@ impl Job {
                 self.most_workers = self.most_workers.max(workers.len() as u32);
                 (self.workers, self.started_run, self.paused_at) = (workers.clone(), self.run, None);
                 self.strays.entry(self.run).or_default();
-                if workers.len() > 1 && self.may_follow_clock() {
+                if workers.len() > 1 && self.may_follow_clock() || self.may_outrun_machines(workers) {
                     self.floors.entry(self.run).or_default();
                 }
             }

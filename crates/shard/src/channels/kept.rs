@@ -192,7 +192,9 @@ impl Channels {
     /// The seat of each reader that has not released some tokens which are gone.
     pub fn unserved(&self) -> impl Iterator<Item = Seat> {
         self.ends.iter().filter_map(|end| match &end.far {
-            Far::Reader(outbound) if outbound.kept.tokens().start > outbound.kept.released => {
+            Far::Reader(outbound)
+                if self.is_dormant || outbound.kept.tokens().start > outbound.kept.released =>
+            {
                 Some(outbound.reader.slot.worker)
             }
             _ => None,
@@ -223,7 +225,12 @@ impl Channels {
             replay.sum_leaving(queue, tokens.clone(), sum);
         }
         queue.drop_below(tokens.end);
-        if self.keeps {
+        if self.is_dormant {
+            self.change_kept(index, |kept| {
+                kept.trim(0);
+                kept.end = tokens.end;
+            });
+        } else if self.keeps {
             let sent = packed
                 .map_or_else(|| Sent::Plain(batch.clone()), |packed| Sent::Packed(packed.clone().into()));
             let entry = Entry { tokens, weight: before - queue.weight(), sent };

@@ -165,6 +165,8 @@ pub(crate) struct Channels {
     token_bytes: u64,
     codecs: Codecs,
     keeps: bool,
+    /// It keeps only the sums for now, and its shard raises no floors.
+    pub is_dormant: bool,
     is_later_life: bool,
     /// As [`ShardPlan::copy`], until it takes over.
     pub copy: Option<Life>,
@@ -226,6 +228,7 @@ impl Channels {
             token_bytes: 0,
             codecs,
             keeps: plan.keeps,
+            is_dormant: false,
             is_later_life: plan.life > 0,
             copy: plan.copy,
             kept_memory: KeptMemory::new(budget),

@@ -37,7 +37,7 @@ fn unmoved(draft: Draft, processes: u64, workers: usize) -> Workload {
 }
 
 /// Half of the workers have a source each. Each of the others joins all those, and one joins their results, as for a beam.
-fn corner_turn(workers: usize, is_paced: bool) -> Workload {
+pub(super) fn corner_turn(workers: usize, is_paced: bool) -> Workload {
     let (half, source) =
         (workers / 2, json!({ "tokens": 24 * RATE, "rate": is_paced.then_some(RATE), "size": TOKEN_BYTES }));
     let groups = (0..workers).flat_map(|worker| [worker; 4]);
@@ -86,7 +86,7 @@ fn watch(seed: u64, workload: Workload, harm: impl FnOnce(&mut World)) -> BTreeM
     world.run().answers
 }
 
-fn seconds(span: Range<u64>) -> Range<Time> {
+pub(super) fn seconds(span: Range<u64>) -> Range<Time> {
     span.start * SECOND..span.end * SECOND
 }
 

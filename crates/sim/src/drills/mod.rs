@@ -29,6 +29,7 @@ mod planning;
 #[cfg(debug_assertions)]
 mod planted;
 mod recovery;
+mod relief;
 mod replays;
 mod rescues;
 mod slack;

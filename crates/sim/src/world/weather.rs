@@ -9,6 +9,8 @@ use kahn_protocol::time::Time;
 pub struct Weather {
     /// By machine: when it has only some part of its speed.
     pub spells: BTreeMap<usize, Vec<(Range<Time>, f64)>>,
+    /// Whether workers see those as time that their hosts withhold. Otherwise only their firings show it.
+    pub is_withheld: bool,
     /// How long a new life's shards take to start.
     pub cold_start: Time,
     /// Until when the leader is asked to move random seats to random workers, and the longest gap between two.

@@ -11,6 +11,7 @@ use kahn_protocol::control::{Control, Timings};
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::lives::Tenure;
+use kahn_protocol::load::CoreTime;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
 use kahn_shard::{Order, Report};
@@ -179,7 +180,11 @@ impl World<'_> {
         }
         let (machine, born) = (worker.machine, worker.born);
         let (moment, trace) = (self.moment(machine, born), self.trace);
+        let withheld = self.weather.is_withheld.then(|| 1.0 - self.weather.speed(machine, now) as f32);
         let worker = self.worker(index);
+        if let Some(withheld) = withheld {
+            worker.node.handle(moment, Input::Cores(CoreTime { running: 0.0, queued: 0.0, withheld }));
+        }
         let (mut wanted, mut copies, was_leader) = (0, vec![], worker.node.is_leader());
         for input in worker.inbox.drain(..) {
             if let Input::Report(_, _, Report::ShortOfMemory { needs_floors: true, .. }) = input {

@@ -1,5 +1,9 @@
 //! Moving processes off a thread or a machine that holds the job up. The rule is the same at every size.
 //!
+//! A run that has floors, or may take them up, does this only for uneven stages. Its seats [leave slow machines](super::relief)
+//! one by one, and it is left where it is for a minute after any was slow. So what follows about slow workers is for a job
+//! that follows no clock, on one machine.
+//!
 //! A move is a rollback. It is made once the imbalance has cost as much as the move will: never more than twice as
 //! bad as knowing how long the imbalance would last.
 //!
@@ -63,7 +67,7 @@ const LEAST_PERIOD: Time = 100 * MILLISECOND;
 const PERIOD_PER_ITEM: Time = 4 * MICROSECOND;
 /// While no thread holds the job up.
 const CALM_PERIOD: Time = SECOND;
-/// While only slow machines are looked for.
+/// While only seats move, which must know whose floors are of use.
 const WATCH_PERIOD: Time = SECOND / 4;
 /// A job that is late for this long is not just catching up after a fault.
 const LASTING: Time = 20 * SECOND;
@@ -217,10 +221,6 @@ impl Balance {
         self.late_since.is_some_and(|since| now >= since + LASTING)
     }
 
-    pub fn last_second(&self) -> Option<Window> {
-        self.gauge.last_second()
-    }
-
     /// Returns whether that completes a reading, which must then be [reviewed](Balance::review).
     pub fn take_load(&mut self, scope: &Scope, roster: &Roster, load: Load) -> bool {
         // A job whose checkpoints take long has long cycles, which a window must span.
@@ -232,7 +232,9 @@ impl Balance {
     /// No move is wanted for a run that `stays_put`.
     pub fn review(&mut self, scope: &Scope, roster: &Roster, stays_put: bool) {
         let (now, before) = (scope.io.now, std::mem::replace(&mut self.read_before, self.gauge.latest().at));
-        let is_late = self.gauge.recent().is_late() == Some(true);
+        // A live source shows only whether it is blocked just now, and its backlog may lie in queues that still grow.
+        let (recent, is_live) = (self.gauge.recent(), !scope.job.submission.live_sources.is_empty());
+        let is_late = recent.is_late() == Some(true) || is_live && recent.is_saturated();
         self.late_since = self.late_since.or(Some(now)).filter(|_| is_late);
         // The longer a reading takes to come in, the more it costs.
         let period = self.period.max(4 * (now - self.gauge.latest().at));

@@ -7,7 +7,7 @@ use kahn_network::{ChannelId, Graph, GraphProcess};
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::time::{MICROSECOND, SECOND, Time};
 
-use super::gauge::{FEWEST_FIRINGS, Window};
+use super::gauge::Window;
 use super::speeds::median;
 
 /// What was declared keeps this part of its say, so that idle branches still stay whole and are spread.
@@ -24,8 +24,6 @@ pub(super) const SLOW: f64 = 0.7;
 const LEAST_SPEED: f64 = 0.05;
 /// A speed is forgotten after this long, since a worker that is left idle cannot show that it has recovered.
 const SPEED_MEMORY: Time = 600 * SECOND;
-/// After this long, it may be tried in the place of one that is slow now.
-const SLOW_SPELL: Time = 30 * SECOND;
 /// What a byte of a token may add to a firing by being in another core's cache.
 const SECONDS_PER_COLD_BYTE: f64 = 0.1e-9;
 /// With fewer bytes a second to and from other workers, a machine's time says nothing of what they cost.
@@ -100,10 +98,6 @@ impl Costs {
 
     pub fn is_slow(&self, worker: WorkerId, now: Time) -> bool {
         self.speed(worker, now) < SLOW
-    }
-
-    pub fn was_just_slow(&self, worker: WorkerId, now: Time) -> bool {
-        self.speeds.get(&worker).is_some_and(|&(speed, at)| speed < SLOW && now < at + SLOW_SPELL)
     }
 
     /// Goes back to what was declared.
@@ -232,29 +226,6 @@ impl Costs {
         sums.retain(|_, alike| alike.len() >= FEWEST_WITNESSES);
         let each = |alike: BTreeMap<_, (f64, f64)>| alike.into_values().map(|(firings, work)| work / firings);
         sums.into_iter().map(|(likeness, alike)| (likeness, median(each(alike).collect()))).collect()
-    }
-
-    /// By worker: the most of its usual speed that it can have had. A process is compared with its like, or if it has
-    /// too few, with its own past.
-    pub fn seat_speeds(&self, window: &Window, slots: &[Slot], workers: &[Machine]) -> Vec<Option<f64>> {
-        let like = self.usual_firings(window, slots, workers);
-        // The usual time, that of a firing which may be nearly over, the time taken, and that with no usual one.
-        let mut times = vec![(0.0, 0.0_f64, 0.0, 0.0); workers.len()];
-        for (index, slot) in slots.iter().enumerate() {
-            let (load, past, worker) = (window.process(index), window.earlier(index), slot.worker as usize);
-            let own = (past.firings >= FEWEST_FIRINGS).then(|| past.nanoseconds as f64 / past.firings as f64);
-            let (usual, unfinished, taken, unknown) = &mut times[worker];
-            match like.get(&self.likeness[index]).map(|each| each / workers[worker].speed).or(own) {
-                Some(each) if load.nanoseconds > 0 => {
-                    *usual += load.firings as f64 * each;
-                    (*unfinished, *taken) = (unfinished.max(each), *taken + load.nanoseconds as f64);
-                }
-                _ => *unknown += load.nanoseconds as f64,
-            }
-        }
-        let speed =
-            |(usual, unfinished, taken, unknown)| (taken > unknown).then(|| (usual + unfinished) / taken);
-        times.into_iter().map(speed).collect()
     }
 
     /// Compares the time that each worker took over its firings with what like ones took elsewhere. Short firings

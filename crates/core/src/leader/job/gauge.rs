@@ -1,6 +1,6 @@
 //! Readings of what a run costs, and what lies between two of them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kahn_network::Graph;
@@ -16,7 +16,7 @@ const SATURATED: f64 = 0.97;
 const STARVED: f64 = 0.9;
 /// A machine's counters say little over fewer of their ticks.
 const FEWEST_TICKS: u64 = 50;
-pub(super) const FEWEST_FIRINGS: u64 = 6;
+const FEWEST_FIRINGS: u64 = 6;
 const ALWAYS_TELLING: Time = 10 * SECOND;
 
 /// Every shard's counters at about one time.
@@ -39,10 +39,6 @@ pub(super) struct Window(Arc<Reading>, Arc<Reading>);
 impl Window {
     pub fn span(&self) -> Time {
         self.1.at - self.0.at
-    }
-
-    pub fn end(&self) -> Time {
-        self.1.at
     }
 
     pub fn seconds(&self) -> f64 {
@@ -76,11 +72,6 @@ impl Window {
         ProcessLoad { firings: after.firings.saturating_sub(before.firings), nanoseconds, ..after }
     }
 
-    /// What it had done before.
-    pub fn earlier(&self, index: usize) -> ProcessLoad {
-        self.0.processes[index]
-    }
-
     pub fn written(&self, channel: usize) -> u64 {
         self.1.written[channel].saturating_sub(self.0.written[channel])
     }
@@ -94,15 +85,7 @@ impl Window {
 
     /// How busy each shard was. Unless the job keeps up, whatever else takes its machine's time counts too.
     pub fn loads(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.loads_with(self.is_late() != Some(false))
-    }
-
-    /// The same, but that always counts.
-    pub fn whole_loads(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.loads_with(true)
-    }
-
-    fn loads_with(&self, counts_machine: bool) -> impl Iterator<Item = (usize, f64)> {
+        let counts_machine = self.is_late() != Some(false);
         self.1.shards.iter().map(move |(slot, &(elapsed, busy))| {
             let (before, worker) =
                 (self.0.shards.get(slot).copied().unwrap_or_default(), slot.worker as usize);
@@ -129,6 +112,11 @@ impl Window {
         (load >= limit).then_some((worker, load))
     }
 
+    /// Whether some thread had no time to spare.
+    pub fn is_saturated(&self) -> bool {
+        self.busiest().is_some_and(|(_, load)| load >= SATURATED)
+    }
+
     /// The worker that held the job up, if one did.
     pub fn holdup(&self) -> Option<usize> {
         self.saturated().map(|(worker, _)| worker)
@@ -151,8 +139,6 @@ pub(super) struct Gauge {
     marks: [Arc<Reading>; 2],
     /// Where the next brief window begins.
     brief: Arc<Reading>,
-    /// Those of the last second, and the one before them.
-    trail: VecDeque<Arc<Reading>>,
     latest: Arc<Reading>,
 }
 
@@ -164,7 +150,6 @@ impl Gauge {
             first: Arc::default(),
             marks: Default::default(),
             brief: Arc::default(),
-            trail: VecDeque::new(),
             latest: Arc::default(),
         }
     }
@@ -199,10 +184,6 @@ impl Gauge {
             return false;
         };
         self.latest = Arc::new(Reading { machines: machines(), ..reading });
-        self.trail.push_back(self.latest.clone());
-        while self.trail.get(1).is_some_and(|next| next.at + SECOND <= self.latest.at) {
-            self.trail.pop_front();
-        }
         if self.first.shards.is_empty() {
             self.start_afresh();
         } else if self.latest.at >= self.marks[1].at + horizon
@@ -233,12 +214,6 @@ impl Gauge {
     /// Makes this the recent window.
     pub fn keep_only(&mut self, window: &Window) {
         self.marks = [window.0.clone(), window.0.clone()];
-    }
-
-    /// The shortest window up to now that spans a second.
-    pub fn last_second(&self) -> Option<Window> {
-        Some(Window(self.trail.front()?.clone(), self.latest.clone()))
-            .filter(|window| window.span() >= SECOND)
     }
 
     pub fn recent(&self) -> Window {

@@ -55,10 +55,6 @@ impl Placement {
         speed.is_some_and(|speed| speed < SLOW * self.costs.speed(layout.workers[worker].id, scope.io.now))
     }
 
-    pub fn seat_speeds(&self, scope: &Scope, layout: &Layout, window: &Window) -> Vec<Option<f64>> {
-        self.costs.seat_speeds(window, &layout.slots, &self.machines(scope, layout))
-    }
-
     /// Puts the costs of a window in the place of those known so far, unless a task is reading them.
     pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) -> Option<()> {
         let machines = self.machines(scope, layout);

@@ -5,11 +5,11 @@
 //!
 //! | modules | what they do |
 //! | --- | --- |
-//! | `routing`, `preparing`, `outcomes`, `weighing`, `relieving`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
+//! | `routing`, `preparing`, `outcomes`, `weighing`, `choosing`, `relieving`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
 //! | `state`, `purpose`, `lifecycle` | where it stands, what its runs are for, and what the log says of that |
 //! | `news`, `run` | a run that is on its workers |
 //! | `retiring`, `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
-//! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `stragglers`, `spreading`, `moves` | its other parts |
+//! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `relief`, `spreading`, `moves` | its other parts |
 //! | `launch`, `attempt`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
 //!
 //! The design is explained in `journal/decisions/leaders-parts.md`.
@@ -21,6 +21,7 @@ mod balance;
 mod branches;
 mod candidates;
 mod checkpoints;
+mod choosing;
 mod cleanup;
 mod copies;
 mod costs;
@@ -60,6 +61,7 @@ mod purpose;
 mod questions;
 mod queued;
 mod reads;
+mod relief;
 mod relieving;
 mod replacing;
 mod retiring;
@@ -77,7 +79,6 @@ mod state;
 mod states;
 mod stop;
 mod store_waits;
-mod stragglers;
 mod succession;
 mod trial;
 mod twins;

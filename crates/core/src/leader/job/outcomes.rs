@@ -80,6 +80,7 @@ impl Job {
             self.manifests.advance(scope.io);
         }
         self.spread_backlogs(scope);
+        self.relieve_late_seats(scope);
         let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return };
         let is_audit = self.purpose.is_audit();
         if self.purpose.is_ordinary() {
@@ -127,7 +128,7 @@ impl Job {
             Outcome::Reading => {
                 placement.queued.note_reading(now, run.queued().collect());
                 if run.stays_put(scope) {
-                    return self.relieve_straggler(scope);
+                    return;
                 }
                 let (Some(balance), Some(_)) = (&mut run.balance, self.manifests.pieces()) else {
                     return;

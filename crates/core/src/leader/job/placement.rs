@@ -24,7 +24,7 @@ use crate::leader::scope::Scope;
 use crate::plan::Planner;
 
 /// Leading so many takes about as much as a seat does, so the leader's worker counts as half a worker.
-const BUSY_LEADER_SEATS: usize = 100;
+pub(super) const BUSY_LEADER_SEATS: usize = 100;
 
 /// What an earlier run has shown that the job lacks.
 #[derive(Clone, Default)]

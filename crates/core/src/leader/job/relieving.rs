@@ -1,19 +1,15 @@
 //! Moving seats from workers that are drained, slow or silent, and have not been lost. Any number move at once.
 //!
-//! A spare takes over from a worker in two cases:
-//!
-//! - It is 90% busy, at under 70% of like workers' speed: after 1.5 s at a quarter of that speed, 3 s at half, or 6 s
-//!   at 60%. Recent moves make that longer. It stays if every spare was slow in the last 30 s, or the job has
-//!   `--no-balancing`.
-//! - It is silent: after 1.2 s, or longer if its heartbeats have been irregular. If over a tenth of the others are
-//!   silent too, or it has a sink that writes outside the store, it is instead lost after 3 s.
+//! [`relief`](super::relief) says which are slow. A spare takes over from a silent one after 1.2 s, or longer if its
+//! heartbeats have been irregular. If over a tenth of the others are silent too, or it has a sink that writes outside the
+//! store, it is instead lost after 3 s.
 //!
 //! Each takeover abandons the checkpoint that is under way, and only checkpoints free live input. So once a live job
 //! has had none for 20 s, only a lost worker makes it abandon a second one.
 //!
 //! The design is explained in `journal/decisions/stragglers.md`.
 
-use kahn_protocol::ledger::{Cause, Reason};
+use kahn_protocol::ledger::Cause;
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::NEVER;
@@ -78,7 +74,7 @@ impl Job {
                 .is_some_and(|post| has_floors(scope, &run.roster, seat, Some(post.life)))
                 && self.may_have_lives(scope)
                 && !run.awaits_calm(scope)
-                && run.seats.is_safe_to_move(seat)
+                && run.seats.is_safe_to_move(&run.roster, seat)
         })
     }
 
@@ -103,29 +99,6 @@ impl Job {
             run.begin_handover(scope, seat, Some(host), cause);
         }
         may_move
-    }
-
-    /// Looks for a slow machine in the latest reading.
-    pub(super) fn relieve_straggler(&mut self, scope: &mut Scope) {
-        let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
-        let is_watched = run.is_started() && scope.job.options.balance;
-        let Some(window) = run.balance.as_ref().filter(|_| is_watched).and_then(|it| it.last_second()) else {
-            return;
-        };
-        let speeds = placement.seat_speeds(scope, &run.roster.layout, &window);
-        let Some((seat, speed)) =
-            run.stragglers.review(&window, &speeds).filter(|_| run.moving().next().is_none())
-        else {
-            return;
-        };
-        let (worker, now) = (run.roster.layout.workers[seat as usize], scope.io.now);
-        let Some(spare) = self.relief(scope, seat) else { return };
-        let Some(placement) = &mut self.placement else { return };
-        if !placement.costs.was_just_slow(spare.id, now) {
-            placement.costs.limit_speed(worker.id, speed, now);
-            let cause = format!("worker {} had {:.0}% of the usual speed", worker.address, 100.0 * speed);
-            self.move_seat(scope, seat, spare, Reason::UnevenLoad.saying(cause));
-        }
     }
 
     /// Goes on with the seats whose floors are fresh, or have been waited for.

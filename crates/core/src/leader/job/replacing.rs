@@ -26,7 +26,10 @@ impl Job {
     /// The worker that would take a seat, if the run can go on in that way.
     pub(super) fn successor(&self, scope: &Scope, seat: Seat) -> Option<Contact> {
         let (run, placement) = self.placed().zip(self.placement.as_ref())?;
-        self.may_have_lives(scope).then(|| run.seats.host_for(scope, placement, &run.roster, seat))?
+        // A run that has taken up floors on its way has not kept the tokens from before that.
+        let is_served = run.keeps_time(scope) || run.seats.is_safe_to_move(&run.roster, seat);
+        (is_served && self.may_have_lives(scope))
+            .then(|| run.seats.host_for(scope, placement, &run.roster, seat))?
     }
 
     pub(super) fn replace(&mut self, scope: &mut Scope, worker: Contact, interruption: Interruption) {

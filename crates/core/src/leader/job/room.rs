@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kahn_network::placement::place;
+use kahn_protocol::usage::Usage;
 
 use super::candidates::{Chosen, Promised};
 use super::placement::Placement;
@@ -98,4 +99,15 @@ pub(super) fn has_room(scope: &Scope, placement: &Placement, present: &Layout, n
             share <= member.status.room + member.status.disk_room + held
         })
     })
+}
+
+/// Whether a worker that takes a seat with this usage, beside seats with those, could go on keeping the floors and tokens of
+/// all. Otherwise it would drop some, and those seats could then neither move nor be replaced.
+pub(super) fn leaves_floors<'a>(host: &Member, guest: &Usage, own: impl Iterator<Item = &'a Usage>) -> bool {
+    let floors = |usage: &Usage| usage.floors.map_or(0, |floors| floors.bytes);
+    // Each seat reports the floors of its whole worker.
+    let Some(kept) = own.map(floors).max().map(|kept| kept + floors(guest)) else { return true };
+    let (limit, queued) =
+        (host.profile.memory, guest.kinds.values().map(|kind| kind.queued_bytes).sum::<u64>());
+    kept <= limit / 2 && floors(guest) + queued + (kept / 2).max(limit / 8) <= host.status.room
 }

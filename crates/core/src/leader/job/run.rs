@@ -28,6 +28,7 @@ use super::holdups::{Glances, Inquiry};
 use super::moves::{self, Handover};
 use super::paths::BrokenPaths;
 use super::placement::Placement;
+use super::relief::Relief;
 use super::retiring::Retirees;
 use super::room;
 use super::roster::{Post, Roster};
@@ -36,7 +37,6 @@ use super::settings::Settings;
 use super::stand::Stand;
 use super::stop::Stop;
 use super::store_waits::StoreWaits;
-use super::stragglers::Stragglers;
 use crate::io::Link;
 use crate::leader::beside::Pending;
 use crate::leader::scope::Scope;
@@ -113,6 +113,8 @@ pub(super) struct Run {
     pub checkpoints: Checkpoints,
     /// `None` unless it has started, and raises floors.
     pub keepers: Option<Keepers>,
+    /// It follows no clock, and raises floors only once a machine is slow.
+    pub is_dormant: bool,
     /// The run whose floors it was restored from.
     pub floors_of: Option<RunId>,
     pub is_known_paced: bool,
@@ -134,7 +136,7 @@ pub(super) struct Run {
     pub store_waits: StoreWaits,
     /// `None` until it has started.
     pub balance: Option<Balance>,
-    pub stragglers: Stragglers,
+    pub relief: Relief,
     pub handovers: BTreeMap<Seat, Handover>,
     pub copies: Copies,
     pub headway: Headway,
@@ -163,6 +165,7 @@ impl Run {
                 processes,
             ),
             keepers: None,
+            is_dormant: false,
             floors_of: None,
             is_known_paced: scope.job.is_paced,
             gaps_told: BTreeMap::new(),
@@ -178,7 +181,7 @@ impl Run {
             findings: Findings::new(scope, processes),
             store_waits: StoreWaits::default(),
             balance: None,
-            stragglers: Stragglers::default(),
+            relief: Relief::default(),
             handovers: BTreeMap::new(),
             copies: Copies::default(),
             headway: Headway::new(now, scope.job),
@@ -261,8 +264,13 @@ impl Run {
     /// Workers that an earlier leader has started know the job's age.
     fn take_up(&mut self, scope: &Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
-        let follows_clock = self.is_known_paced || !job.submission.live_sources.is_empty();
-        self.keepers = (follows_clock && self.roster.layout.workers.len() > 1).then(Keepers::default);
+        self.keepers = self.keeps_time(scope).then(Keepers::default);
+        self.is_dormant = self.keepers.is_none()
+            && !placement.is_audit
+            && job.may_outrun_machines(&self.roster.layout.workers);
+        if self.floors_of.is_some() || !job.lives.is_empty() {
+            self.wake_floors();
+        }
         self.branches = super::branches::of(placement.graph());
         // A date that is behind would have paced sources wait until it reached them again.
         let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
@@ -270,6 +278,24 @@ impl Run {
         self.phase = Phase::Started { age: age.unwrap_or((by_date * 1e9) as Time), at: now, logged_at: now };
         self.checkpoints.start(now);
         self.balance = Some(Balance::new(now, placement.graph(), &self.roster, history, start_time));
+    }
+
+    /// Whether it follows a clock, on several workers.
+    pub fn keeps_time(&self, scope: &Scope) -> bool {
+        let follows_clock = self.is_known_paced || !scope.job.submission.live_sources.is_empty();
+        follows_clock && self.roster.layout.workers.len() > 1
+    }
+
+    /// Whether it raises floors, or may come to.
+    pub fn may_have_floors(&self) -> bool {
+        self.keepers.is_some() || self.is_dormant
+    }
+
+    /// Its workers begin as soon as they are told of their keepers.
+    pub fn wake_floors(&mut self) {
+        if std::mem::take(&mut self.is_dormant) {
+            self.keepers = Some(Keepers::default());
+        }
     }
 
     /// Tells the workers all that a life must know before it goes, and then to go. Those that have gone take no harm.
@@ -282,6 +308,7 @@ impl Run {
         }
         match &mut self.keepers {
             Some(keepers) => keepers.advance(scope, &self.roster),
+            None if self.is_dormant => self.roster.direct(scope.io, &Directive::KeepNothingYet),
             None => self.roster.direct(scope.io, &Directive::KeepNothing),
         }
         if !self.branches.is_empty() {
@@ -325,7 +352,7 @@ impl Run {
         let has_all = self.seats.are_full()
             && self.roster.shards_by_seat().values().sum::<usize>() == self.roster.shards.len();
         self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.number), has_all);
-        if self.keepers.is_some() {
+        if self.may_have_floors() {
             self.frontier.go_back();
         }
         // Only the last leader knew what lives had left to their heirs.
@@ -343,9 +370,11 @@ impl Run {
         }
     }
 
-    /// Whether it is never restarted to even its load. One that follows a clock may not win the replay back.
+    /// Whether it is never restarted to even its load. One that follows a clock may not win the replay back, and
+    /// among uneven machines the next placement would soon be as bad.
     pub fn stays_put(&self, scope: &Scope) -> bool {
-        self.keepers.is_some() && !spares(scope, &self.roster).is_empty()
+        self.keeps_time(scope) && !spares(scope, &self.roster).is_empty()
+            || self.relief.is_uneven(scope.io.now)
     }
 
     pub fn begin_handover(&mut self, scope: &mut Scope, seat: Seat, host: Option<Contact>, cause: Cause) {
@@ -377,7 +406,7 @@ impl Run {
             post.is_briefed && member.is_some_and(|member| moved_for.is_some() || member.status.is_leaving)
         };
         let retiring = self.roster.posts.get(&seat).filter(is_heard).copied();
-        self.stragglers.note_life(seat);
+        self.relief.note_life(now, seat);
         self.glances.forget(seat);
         self.seats.vacate(scope, &mut self.roster, seat, heir, moved_for);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
@@ -511,8 +540,8 @@ impl Run {
             }
             return None;
         }
-        for proof in self.findings.proofs.drain(..) {
-            match self.keepers.is_some() && !is_audit {
+        for proof in std::mem::take(&mut self.findings.proofs) {
+            match self.may_have_floors() && !is_audit {
                 true => self.frontier.cover_proof(proof),
                 false => proof.stop_members(scope),
             }
@@ -574,7 +603,7 @@ impl Run {
     /// Whether to take in new workers, now that it could be restored from where it was when a checkpoint or a rise `began`.
     pub fn wants_newcomers(&self, scope: &Scope, began: Time) -> bool {
         // To a job that follows a clock and keeps up, a newcomer is worth more as a spare.
-        self.balance.as_ref().is_some_and(|it| self.keepers.is_none() || it.stays_late(scope.io.now))
+        self.balance.as_ref().is_some_and(|it| !self.keeps_time(scope) || it.stays_late(scope.io.now))
             && moves::are_newcomers_due(scope, &self.roster, scope.io.now - began)
     }
 

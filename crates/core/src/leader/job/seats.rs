@@ -116,8 +116,10 @@ impl Seats {
     }
 
     /// Whether nothing is known of a seat's floors that would keep a life from starting, and so restart the job.
-    pub fn is_safe_to_move(&self, seat: Seat) -> bool {
-        !self.with_endings.contains(&seat) && !self.unserved.values().any(|seats| seats.contains(&seat))
+    pub fn is_safe_to_move(&self, roster: &Roster, seat: Seat) -> bool {
+        !self.with_endings.contains(&seat)
+            && self.unserved.len() == roster.shards.len()
+            && !self.unserved.values().any(|seats| seats.contains(&seat))
     }
 
     /// Whether a seat's worker has had its plan, so that its death may be the doing of a process.

@@ -102,8 +102,14 @@ impl Job {
                     move |job, scope, better: Option<Option<(Layout, f64)>>| {
                         if let (Some(better), State::Placed(run), Some(placement)) =
                             (better, &mut job.state, &job.placement)
+                            && let has_floors = run.may_have_floors()
                             && let Some(balance) = &mut run.balance
                         {
+                            // Seats leave a slow machine by themselves.
+                            let busiest = window.holdup().map(|at| run.roster.layout.workers[at]);
+                            let is_slow =
+                                busiest.is_some_and(|it| placement.costs.speed(it.id, scope.io.now) < 1.0);
+                            let better = better.filter(|_| !(has_floors && is_slow));
                             let planned =
                                 balance.decide(scope, &run.roster, placement, (&window, replay), better);
                             job.make_move(scope, planned);

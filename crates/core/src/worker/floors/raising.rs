@@ -31,6 +31,8 @@ pub(in crate::worker) struct Raising {
     shards: BTreeMap<u32, Shard>,
     /// Once the leader has said. It names none if no other worker is up.
     pub keeper: Option<Option<Contact>>,
+    /// It raises none until it is told of a keeper.
+    pub is_dormant: bool,
     unsaved: Unsaved,
     input: Input,
     is_urged: bool,
@@ -72,6 +74,7 @@ impl Raising {
     }
 
     pub fn set_keeper(&mut self, keeper: Option<Contact>) {
+        self.is_dormant = false;
         if self.keeper.replace(keeper) != Some(keeper) {
             self.shards.values_mut().for_each(|shard| shard.send_at = 0);
         }
@@ -99,7 +102,7 @@ impl Raising {
     }
 
     pub fn note_written(&mut self, now: Time, own: &Keeper, output: &Output) {
-        self.unsaved.note_written(own.budget_to_keep(now), output);
+        self.unsaved.note_written(own.budget_to_keep(now).filter(|_| !self.is_dormant), output);
     }
 
     pub fn note_saved(&mut self, sink: ProcessId, saved: SinkPosition) {

@@ -89,9 +89,9 @@ impl<'a> Inquiry<'a> {
     ) -> Option<Holdups> {
         let pictures = self.pictures();
         let trails = self.trails(&pictures, *self.ticks.first()?);
-        let links = self.slow_links(&pictures);
+        let links = self.slow_links(&pictures, RECENT_TICKS);
         let charges = self.charge(self.walk(&pictures, from), &links, &trails);
-        let lateness = self.lateness(&pictures, &links);
+        let lateness = self.lateness(&pictures, &links, RECENT_TICKS);
         let late_seconds = |seat: Seat| lateness[seat as usize].map_or(0.0, |(seconds, _)| rounded(seconds));
         let (mut all, mut shares) = (Holdups::default(), vec![0.0; self.workers.len()]);
         for (&(seat, cause), Charge { share, processes, peers }) in &charges {
@@ -122,6 +122,12 @@ impl<'a> Inquiry<'a> {
             cores: cores(worker),
         }));
         Some(all)
+    }
+
+    /// By seat, at the newest tick alone, which is much cheaper.
+    pub fn present_lateness(&self) -> Option<Vec<Lateness>> {
+        let pictures = Some(self.pictures()).filter(|pictures| !pictures.is_empty())?;
+        Some(self.lateness(&pictures, &self.slow_links(&pictures, 1), 1))
     }
 
     /// The parts of the time that the walks spend at each end. A thread's goes to the process that has had it most.
@@ -183,9 +189,9 @@ impl<'a> Inquiry<'a> {
     }
 
     /// By seat: how often a process has lately waited for tokens on their way to it or from it.
-    fn slow_links(&self, pictures: &[Picture]) -> Vec<u32> {
+    fn slow_links(&self, pictures: &[Picture], ticks: usize) -> Vec<u32> {
         let mut links = vec![0; self.workers.len()];
-        let ends = pictures.windows(2).take(RECENT_TICKS).flat_map(|pair| pair[0].transits(&pair[1]));
+        let ends = pictures.windows(2).take(ticks).flat_map(|pair| pair[0].transits(&pair[1]));
         ends.flatten().for_each(|process| links[self.seat(process) as usize] += 1);
         links
     }
@@ -251,9 +257,9 @@ impl<'a> Inquiry<'a> {
         processes.map(|process| trail(process).unwrap_or(0.0)).collect()
     }
 
-    /// By seat.
-    fn lateness(&self, pictures: &[Picture], links: &[u32]) -> Vec<Lateness> {
-        let at_ticks = self.ticks.iter().enumerate().take(RECENT_TICKS).map(|(index, &tick)| {
+    /// By seat: the median of so many ticks.
+    fn lateness(&self, pictures: &[Picture], links: &[u32], ticks: usize) -> Vec<Lateness> {
+        let at_ticks = self.ticks.iter().enumerate().take(ticks).map(|(index, &tick)| {
             let pair = &pictures[index..];
             let (mut chains, trails) = (Chains::new(&pair[0], &pair[1]), self.trails(pair, tick));
             let late = (0..).zip(&trails).filter(|(_, seconds)| **seconds > 0.0);

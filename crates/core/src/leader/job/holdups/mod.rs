@@ -28,7 +28,8 @@ use kahn_network::placement::Slot;
 use kahn_protocol::glance::{Glance, TICK, Tick};
 use kahn_protocol::limits::{HEARTBEAT, QUIET};
 use kahn_protocol::lives::Seat;
-use kahn_protocol::time::Time;
+use kahn_protocol::time::{SECOND, Time};
+use kahn_protocol::usage::StageId;
 
 pub(super) use self::blame::Inquiry;
 
@@ -36,6 +37,30 @@ pub(super) use self::blame::Inquiry;
 const WINDOW: Tick = 16;
 /// A tick's glances have all come by so many later, since each waits for a heartbeat.
 const IN_THE_MAIL: Tick = HEARTBEAT.div_ceil(TICK) + 1;
+
+/// An [`Effort`] spans at least so many ticks.
+const EFFORT: Tick = 5;
+
+/// What a shard has done in about the last second that it has told of.
+pub(super) struct Effort {
+    pub thread: u32,
+    pub seconds: f64,
+    /// For how long it had run before, and had been busy.
+    pub past_seconds: f64,
+    pub past_busy: f64,
+    /// The part of the time for which it had something to fire.
+    pub busy: f64,
+    pub stages: Vec<StageEffort>,
+}
+
+pub(super) struct StageEffort {
+    pub id: StageId,
+    pub processes: u32,
+    pub firings: u64,
+    pub seconds: f64,
+    /// The firings before, and their seconds.
+    pub past: (u64, f64),
+}
 
 /// The recent glances of a run's shards.
 #[derive(Default)]
@@ -81,11 +106,42 @@ impl Glances {
         self.shards.get(&slot)?.glances.back()
     }
 
+    fn of_seat(&self, seat: Seat) -> impl Iterator<Item = &VecDeque<Glance>> {
+        let shards = Slot { worker: seat, thread: 0 }..=Slot { worker: seat, thread: u32::MAX };
+        self.shards.range(shards).map(|(_, recent)| &recent.glances)
+    }
+
+    /// Those of a seat's shards that have run for long enough.
+    pub fn efforts(&self, seat: Seat) -> Vec<Effort> {
+        let seconds = |time: Time| time as f64 / SECOND as f64;
+        let effort = |glances: &VecDeque<Glance>| {
+            let last = glances.back()?;
+            let first =
+                glances.iter().rfind(|it| it.tick + EFFORT <= last.tick && it.elapsed < last.elapsed)?;
+            let stages = first.firings.iter().zip(&last.firings).map(|(before, after)| StageEffort {
+                id: after.stage,
+                processes: after.processes,
+                firings: after.count.saturating_sub(before.count),
+                seconds: seconds(after.nanoseconds.saturating_sub(before.nanoseconds)),
+                past: (before.count, seconds(before.nanoseconds)),
+            });
+            let span = seconds(last.elapsed - first.elapsed);
+            let busy = seconds(last.busy.saturating_sub(first.busy)) / span;
+            Some(Effort {
+                thread: last.thread,
+                past_busy: seconds(first.busy),
+                seconds: span,
+                past_seconds: seconds(first.elapsed),
+                busy,
+                stages: stages.collect(),
+            })
+        };
+        self.of_seat(seat).filter_map(effort).collect()
+    }
+
     /// The greatest part of the time for which one of a seat's shards has lately had something to fire.
     fn busy(&self, seat: Seat) -> Option<f64> {
-        let shards =
-            self.shards.range(Slot { worker: seat, thread: 0 }..=Slot { worker: seat, thread: u32::MAX });
-        let parts = shards.filter_map(|(_, Recent { glances, .. })| {
+        let parts = self.of_seat(seat).filter_map(|glances| {
             let last = glances.back()?;
             let first = glances.iter().find(|it| it.tick + WINDOW / 2 >= last.tick && it.tick < last.tick);
             let first = first.or(glances.iter().rev().nth(1))?;
