@@ -97,7 +97,7 @@ impl Control {
 }
 
 /// A value as postcard within a message. With its fields' names, a plan would take most of a restart to send.
-mod packed {
+pub(crate) mod packed {
     use bytes::Bytes;
     use serde::de::DeserializeOwned;
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};

@@ -17,7 +17,7 @@ pub enum Directive {
     Go(Time),
     /// These lives have the run's seats. All can take messages, but for those in the seats that are listed. A new one gets
     /// this before [`Directive::Go`].
-    Lives(crate::lives::Lives, Vec<crate::lives::Seat>),
+    Lives(#[serde(with = "crate::control::packed")] crate::lives::Lives, Vec<crate::lives::Seat>),
     /// Take a checkpoint.
     Checkpoint {
         /// Its number in the run, from 1.

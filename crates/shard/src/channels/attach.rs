@@ -73,7 +73,7 @@ impl Channels {
             let attach = Attach {
                 received,
                 checksum: had.and(Some(sum_entered)).or(sum_read),
-                is_unknown: std::mem::take(&mut end.replay.lacks_readers_sum),
+                is_unknown: end.replay.lacks_readers_sum,
                 has_ended: ending == Some(Ending::Ended),
                 is_final: had.is_none() || released == u64::MAX,
             };

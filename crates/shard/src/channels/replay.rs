@@ -41,7 +41,8 @@ pub(super) struct Replay {
     is_unknown: bool,
     /// The reader has no sum that its writer's could be compared with. This matters only once it is closed.
     pub is_unsummed: bool,
-    /// The reader's snapshot had no sum, as when two lives took the snapshots of a channel with no running one.
+    /// The reader's snapshot had no sum, as when two lives took the snapshots of a channel with no running one. It has none until
+    /// its writer sends [`ChannelMessage::Rebase`].
     pub lacks_readers_sum: bool,
     /// Where the writer was restored.
     from: u64,
@@ -83,6 +84,7 @@ impl Channels {
         let is_local = matches!(end.far, Far::Nothing);
         let is_running = self.keeps && end.is_channel() && (is_doubted || !is_local);
         let replay = &mut end.replay;
+        replay.is_unknown |= is_local && std::mem::take(&mut replay.lacks_readers_sum);
         (replay.is_running, replay.from) = (is_running, queue.pushed());
         replay.began.below = queue.head().max(queue.pushed());
         replay.entered.get_mut().below = queue.pushed();
@@ -90,13 +92,8 @@ impl Channels {
             replay.entered.set(replay.began);
         } else if is_local && (queue.pushed() + 1..u64::MAX).contains(&queue.head()) {
             let (received, checksum) = (queue.head(), Some(replay.began.value));
-            replay.until = Some(Attach {
-                received,
-                checksum,
-                is_unknown: replay.lacks_readers_sum,
-                has_ended: false,
-                is_final: false,
-            });
+            replay.until =
+                Some(Attach { received, checksum, is_unknown: false, has_ended: false, is_final: false });
         } else if is_local {
             (replay.began.value, replay.is_unknown) = (replay.entered.get().value, false);
         }
@@ -119,7 +116,8 @@ impl Channels {
     /// The reader's sum for a snapshot.
     pub fn reader_checksum(&self, index: QueueIndex) -> Option<u64> {
         let end = &self.ends[index];
-        (!end.closed || !end.replay.is_unsummed).then(|| self.sum_read(index))
+        (!end.replay.lacks_readers_sum && (!end.closed || !end.replay.is_unsummed))
+            .then(|| self.sum_read(index))
     }
 
     fn sum_read(&self, index: QueueIndex) -> u64 {
@@ -164,8 +162,8 @@ impl Channels {
 
     pub fn restore_reader_checksum(&mut self, index: QueueIndex, sum: Option<u64>) {
         self.ends[index].replay.is_unsummed = sum.is_none() && self.queues[index].head() == u64::MAX;
-        self.ends[index].replay.lacks_readers_sum = sum.is_none();
         self.rebase(index, sum.unwrap_or(0));
+        self.ends[index].replay.lacks_readers_sum = sum.is_none();
     }
 
     /// Whether a writer has a sum of its own, and need not take its reader's.
@@ -187,7 +185,7 @@ impl Channels {
     /// Takes [`ChannelMessage::Rebase`].
     pub fn rebase(&mut self, index: QueueIndex, more: u64) {
         let replay = &mut self.ends[index].replay;
-        replay.began.value = replay.began.value.wrapping_add(more);
+        (replay.began.value, replay.lacks_readers_sum) = (replay.began.value.wrapping_add(more), false);
         if self.ends[index].writer.is_none() {
             let entered = self.ends[index].replay.entered.get_mut();
             entered.value = entered.value.wrapping_add(more);
@@ -273,15 +271,18 @@ impl Channels {
         let difference = value.wrapping_sub(beyond).wrapping_sub(had);
         let replay = &mut self.ends[index].replay;
         let checksum = had.wrapping_add(if stands { difference } else { 0 });
-        replay.until =
-            (until.has_ended && ending.is_none()).then_some(Attach { checksum: Some(checksum), ..until });
+        replay.until = (until.has_ended && ending.is_none()).then_some(Attach {
+            checksum: Some(checksum),
+            is_unknown: false,
+            ..until
+        });
         replay.is_unknown = false;
         replay.entered.set(match is_local {
             true => Sum { below: until.received, value: checksum },
             false => Sum { below, value: checksum.wrapping_add(beyond) },
         });
-        if stands && !is_checked && difference != 0 {
-            self.tell(index, ChannelMessage::Rebase(difference), outbox);
+        if until.is_unknown || stands && !is_checked && difference != 0 {
+            self.tell(index, ChannelMessage::Rebase(if stands { difference } else { 0 }), outbox);
         }
         Ok(is_checked && difference != 0 || until.has_ended && pushed > until.received)
     }
