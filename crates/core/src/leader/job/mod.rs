@@ -10,7 +10,7 @@
 //! | `news`, `run` | a run that is on its workers |
 //! | `retiring`, `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
 //! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `relief`, `spreading`, `moves` | its other parts |
-//! | `launch`, `attempt`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
+//! | `lodging`, `launch`, `attempt`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
 //!
 //! The design is explained in `journal/decisions/leaders-parts.md`.
 
@@ -44,6 +44,7 @@ mod laps;
 mod launch;
 mod lifecycle;
 mod loading;
+mod lodging;
 mod loops;
 mod loss;
 mod manifests;

@@ -29,7 +29,7 @@ impl Job {
         // A run that has taken up floors on its way has not kept the tokens from before that.
         let is_served = run.keeps_time(scope) || run.seats.is_safe_to_move(&run.roster, seat);
         (is_served && self.may_have_lives(scope))
-            .then(|| run.seats.host_for(scope, placement, &run.roster, seat))?
+            .then(|| run.seats.host_for(scope, placement, (&run.roster, &run.usage), seat))?
     }
 
     pub(super) fn replace(&mut self, scope: &mut Scope, worker: Contact, interruption: Interruption) {

@@ -16,11 +16,13 @@ use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::load::Load;
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::time::{Time, milliseconds};
+use kahn_protocol::usage::Usage;
 
 use super::attempt::{Attempt, Basis};
 use super::candidates::{Chosen, candidates, last_unseating};
 use super::floors::{Search, Whole};
 use super::frontier::Frontier;
+use super::lodging::busy_hosts;
 use super::placement::Placement;
 use super::planning::{Shortage, Terms, plan};
 use super::room;
@@ -33,6 +35,8 @@ use crate::leader::scope::Scope;
 
 /// A seat that loses more workers than this between two checkpoints is no better off for them.
 const MOST_LIVES: u32 = 2;
+/// Each try goes over all the processes, and workers are much alike.
+const MOST_BUSY_TRIED: usize = 16;
 
 pub(super) type Parts = Vec<(Link, u64, WorkerPlan)>;
 
@@ -132,7 +136,7 @@ impl Seats {
         &self,
         scope: &Scope,
         placement: &Placement,
-        roster: &Roster,
+        (roster, usage): (&Roster, &BTreeMap<Seat, Usage>),
         seat: Seat,
     ) -> Option<Contact> {
         if self.recent_lives.get(&seat) >= Some(&MOST_LIVES) || !has_floors(scope, roster, seat, None) {
@@ -146,7 +150,8 @@ impl Seats {
         hosts.extend(candidates(scope, false).into_iter().find(is_unused).filter(|_| self.is_planned(seat)));
         placement.rank(scope, &mut hosts);
         hosts.sort_by_key(|(_, it)| (it.is_quiet(scope.io.now), last_unseating(scope, it)));
-        let mut hosts = hosts.into_iter().map(|(_, member)| member);
+        let busy = std::iter::once_with(|| busy_hosts(scope, roster, usage, seat)).flatten();
+        let mut hosts = hosts.into_iter().chain(busy.take(MOST_BUSY_TRIED)).map(|(_, member)| member);
         hosts.find(|host| has_room_for(scope, placement, roster, seat, host)).map(Member::contact)
     }
 
