@@ -10,6 +10,7 @@ use kahn_protocol::usage::Usage;
 
 use super::candidates::{Chosen, candidates};
 use super::roster::Roster;
+use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 
 /// A restart spreads the work evenly, where a guest doubles one worker's. With fewer workers it sets little more back.
@@ -39,11 +40,11 @@ pub(super) fn busy_hosts<'a>(
         let (seats, total) = hosts.entry(worker).or_default();
         (*seats, *total) = (*seats + 1, *total + load(seat));
     }
+    let strain = |host: &Member| Some((hosts.get(&host.contact())?.1 + load(guest)) / host.expected_speed());
     let mut chosen = candidates(scope, false);
-    chosen.retain(|(_, it)| hosts.get(&it.contact()).is_some_and(|(_, own)| own + load(guest) <= MOST_LOAD));
+    chosen.retain(|(_, it)| strain(it).is_some_and(|strain| strain <= MOST_LOAD));
     chosen.sort_by_cached_key(|(_, it)| {
-        let (seats, load) = hosts[&it.contact()];
-        (it.is_quiet(scope.io.now), seats, load.to_bits())
+        (it.is_quiet(scope.io.now), hosts[&it.contact()].0, strain(it).map(f64::to_bits))
     });
     chosen
 }
