@@ -28,9 +28,8 @@ impl Reach {
             LogCutOff | FlakyStore | ClockJump | Cancel | Stop | StopDropping | Set | SetFilters | Mend => {
                 Self::Log
             }
-            BadDisk | FullDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => {
-                Self::Queues
-            }
+            BadDisk | FullDisk | SlowMachine | SlowPaths | SilentPairs | SlowMessages | Pause | Freeze
+            | Panic => Self::Queues,
             Reset | Isolate | Halves | OneWay | Pair | Unheard | DeafLeader | OldCopy { .. } => Self::Queues,
         }
     }

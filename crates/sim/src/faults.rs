@@ -4,6 +4,7 @@
 //! after some occasion has come a few times, and then sets the next.
 
 use fastrand::Rng;
+use kahn_protocol::limits::{DIAL_TIMEOUT, PATH_TIMEOUT};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use crate::{pick, spread};
@@ -86,6 +87,8 @@ pub enum Fault {
     /// The machine can hear and not speak, or the other way round.
     OneWay,
     Pair,
+    /// A tenth of the pairs of machines, or half of them, reach each other only through relays.
+    SilentPairs,
     SlowMessages,
     /// Connections take up to 15 s to open.
     SlowPaths,
@@ -135,6 +138,21 @@ pub struct Trap {
 
 impl Trap {
     pub fn draw(random: &mut Rng) -> Self {
+        Self::draw_brief(random).or_outlasting(random)
+    }
+
+    /// A third of the cuts outlast the patience of an open link, and some of those that of a new one.
+    fn or_outlasting(self, random: &mut Rng) -> Self {
+        use Fault::*;
+        let outlasts =
+            matches!(self.fault, Isolate | Halves | OneWay | Pair | Unheard) && random.u32(..3) == 0;
+        Self {
+            length: if outlasts { spread(random, PATH_TIMEOUT, 3 * DIAL_TIMEOUT / 2) } else { self.length },
+            ..self
+        }
+    }
+
+    fn draw_brief(random: &mut Rng) -> Self {
         use Fault::*;
         use Occasion::*;
         let (occasion, most) = pick(
@@ -155,7 +173,7 @@ impl Trap {
         );
         let deaths =
             [Crash, Crash, Crash, PowerCut, CrashAll, Drain, Drain, Pause, Pause, Freeze, ClockJump, Cancel];
-        let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SlowMessages];
+        let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SilentPairs, SlowMessages];
         let rare = pick(random, &[SlowMachine, SlowPaths, SlowKeys, KeyRevoked, LostCheckpoint]);
         Self {
             occasion,
@@ -196,7 +214,7 @@ impl Trap {
         use Occasion::*;
         let count = pick(random, &[1, 1, 2, 3]);
         let trap = |index| {
-            let drawn = Self::draw(random);
+            let drawn = Self::draw_brief(random);
             let (occasion, most) = match index {
                 0 => pick(random, &[(Tick, 16), (Tick, 16), (Tick, 8), (Floor, 20), (Floor, 20), (Over, 3)]),
                 _ => {
@@ -211,7 +229,7 @@ impl Trap {
             // Long enough for the worker to be replaced, and to wake beside its successor.
             let length =
                 drawn.length + if matches!(fault, Pause | Isolate | Unheard) { 3 * SECOND } else { 0 };
-            Self { occasion, skips: random.u64(..most), fault, length, ..drawn }
+            Self { occasion, skips: random.u64(..most), fault, length, ..drawn }.or_outlasting(random)
         };
         (0..count).map(trap).collect()
     }
@@ -228,9 +246,10 @@ impl Trap {
 
     /// One that springs while a queue spills.
     pub fn draw_for_spill(random: &mut Rng) -> Self {
-        let drawn = Self::draw(random);
+        let drawn = Self::draw_brief(random);
         let fault = pick(random, &[Fault::BadDisk, drawn.fault]);
         Self { occasion: Occasion::Spill, skips: spread(random, 1, 200) - 1, fault, ..drawn }
+            .or_outlasting(random)
     }
 }
 
@@ -241,6 +260,7 @@ impl Fault {
             self,
             Self::SlowMachine
                 | Self::SlowPaths
+                | Self::SilentPairs
                 | Self::SlowKeys
                 | Self::ClockJump
                 | Self::Stop
@@ -270,6 +290,7 @@ impl Fault {
             Self::Isolate | Self::Halves | Self::OneWay | Self::Pair | Self::Unheard | Self::DeafLeader => {
                 "faults: partition"
             }
+            Self::SilentPairs => "faults: silent pairs",
             Self::SlowMessages | Self::SlowPaths => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
                 "faults: log or store"

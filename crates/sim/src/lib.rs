@@ -36,7 +36,7 @@
 //!   another.
 //! - Pause: a worker, or one of its threads; or a machine runs at a quarter of its speed.
 //! - Network: slow messages, connections that take 15 s to open, a broken connection, one machine cut off, two halves,
-//!   one direction only, one pair only.
+//!   one direction only, one pair only. A third of those cuts outlast the links. Other pairs need relays.
 //! - Log and store: cut off from one machine or all; requests that take seconds, or fail before or after they take
 //!   effect; a tenth of the keys take 25 s; a checkpoint is lost.
 //! - Disk: while a queue spills, its disk refuses writes or loses all that it has.

@@ -352,6 +352,24 @@ fn a_worker_that_reaches_no_other_costs_two_spares_at_most() {
     }
 }
 
+/// The pairs change every second, the leader's among them.
+#[test]
+fn pairs_that_need_relays_cost_no_worker() {
+    let (_, tally) = repeat(|random| beside_spares(stream(random), &[after(1, Fault::SilentPairs, 3); 6]));
+    assert!(tally.count("connections relayed") > 0, "{tally}");
+    assert_eq!([tally.count("lives"), tally.count("restarts")], [0, 0], "{tally}");
+}
+
+#[test]
+fn sets_stops_and_mends_cross_a_change_of_path() {
+    let drill = |random: &mut Rng| {
+        let change = pick(random, &[Fault::Set, Fault::Stop, Fault::Mend]);
+        let soon = Trap { delay: random.u64(..SECOND / 2), ..after(0, change, 1) };
+        beside_spares(stream(random), &[after(2, Fault::SilentPairs, 3), soon])
+    };
+    both_ways(drill, &["connections relayed"], &["connections relayed", "stops and changes beside floors"]);
+}
+
 /// The worker that was replaced still has its floors when it wakes.
 #[test]
 fn no_life_starts_from_the_floor_of_a_life_before_the_last() {

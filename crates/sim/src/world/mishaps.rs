@@ -4,6 +4,7 @@ use kahn_core::io::Input;
 use kahn_protocol::ledger::{JobChange, JobState};
 use kahn_protocol::time::{SECOND, Time};
 
+use super::relays::SilentPairs;
 use super::wires::SLOWEST_OPENING;
 use super::worker::Worker;
 use super::{Event, World};
@@ -22,6 +23,7 @@ pub(super) struct Mishaps {
     cut_off_until: Vec<[Time; 2]>,
     /// The machine on which the next process to fire panics.
     pub doomed: Option<usize>,
+    pub silent_pairs: SilentPairs,
     pub slow_until: Time,
     pub slow_paths_until: Time,
     pub slow_keys_until: Time,
@@ -41,6 +43,7 @@ impl Mishaps {
             cut_until: vec![vec![0; machines]; machines],
             cut_off_until: vec![[0; 2]; machines],
             doomed: None,
+            silent_pairs: SilentPairs::default(),
             slow_until: 0,
             slow_paths_until: 0,
             slow_keys_until: 0,
@@ -135,7 +138,7 @@ impl World<'_> {
             | Fault::Set
             | Fault::SetFilters => self.now,
             Fault::SlowPaths => until + SLOWEST_OPENING,
-            Fault::SlowMessages => until + SECOND,
+            Fault::SlowMessages | Fault::SilentPairs => until + SECOND,
             _ => until,
         };
         mishaps.calm.disturb(Reach::of(fault), healed_at);
@@ -267,6 +270,7 @@ impl World<'_> {
                     (from, to) == (machine, other) || coin && (to, from) == (machine, other)
                 });
             }
+            Fault::SilentPairs => self.silence_pairs(if coin { 0.1 } else { 0.5 }, until),
             Fault::SlowMessages => mishaps.slow_until = until.max(mishaps.slow_until),
             Fault::LogCutOff => mishaps.cut_off(until, true, |cut| coin || cut == machine),
             Fault::StoreCutOff => mishaps.cut_off(until, false, |cut| coin || cut == machine),

@@ -6,6 +6,7 @@ mod lane;
 mod mending;
 mod mishaps;
 mod moving;
+mod relays;
 mod renumbering;
 mod storage;
 mod watching;

@@ -123,7 +123,7 @@ impl World<'_> {
         self.transmit(index, 0, Packet::Message(receiver, slot.thread, message));
     }
 
-    fn message_delay(&mut self) -> Time {
+    pub(super) fn message_delay(&mut self) -> Time {
         let is_slow = self.now < self.mishaps.slow_until && self.random.u32(..4) == 0;
         spread(&mut self.random, 20 * MICROSECOND, if is_slow { SECOND } else { self.scenario.message_time })
     }
@@ -138,6 +138,7 @@ impl World<'_> {
         if matches!(packet, Packet::Open) && self.now < self.mishaps.slow_paths_until {
             due += spread(&mut self.random, 10 * MILLISECOND, SLOWEST_OPENING);
         }
+        let due = self.due_by_relay(index, self.connections[index].machines, due);
         let connection = &mut self.connections[index];
         if !connection.is_broken {
             connection.packets[side].push_back((due, packet));
