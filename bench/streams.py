@@ -112,6 +112,9 @@ def measure(options: argparse.Namespace) -> None:
         sent = (saved_rounds(site) - rounds) * (options.workers - 1) * TOKEN_BYTES / 1e9
         figures = f"{sent:.2f} GB in {cpu:.2f} CPU-seconds, {dials} dials"
         figures += f", {log.read_text().count('has a new path') // 2} new paths"
+        figures += f" ({log.read_text().count('route=Through')} relayed)"
+        figures += f", {log.read_text().count('a witness is called')} witnesses"
+        figures += f", {log.read_text().count('a relay is asked')} relays asked"
         figures += f", {len(site.events('turn', 'recovery'))} recoveries"
         figures += f", at most {max(site.memory_bytes()) >> 20} MiB"
         print(

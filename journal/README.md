@@ -37,6 +37,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Transport](decisions/transport.md): TLS between machines, and plain TCP after a challenge within one.
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
 - [Resumable streams](decisions/resumable-streams.md): each record names its offset, so either end may change the path at any time.
+- [Relays by default](decisions/relays.md): one is tried only if a witness hears the target while that ignores a direct dial.
 - [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
 - [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
 - [The corner turn's windows](decisions/corner-turn-windows.md): why they stayed at 21 blocks, and what floors cost at full size. **Replaced** by [room for late workers](decisions/room-for-late-workers.md).

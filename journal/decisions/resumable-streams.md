@@ -26,7 +26,6 @@ path needs no agreement on where to start, and either end may dial. The sender k
 | QUIC | not tried | migration moves only a client's address, and the lanes' own polling would have to go |
 
 `DIAL_TIMEOUT` and the loop around a first connection stay. A stream has no identity until that has opened, and I had no measurement to shorten its minute by.
-The blaming of paths stays while relays are off.
 
 ## Cost
 
@@ -75,11 +74,5 @@ seeking a path could itself end a stream, and the simulation shows both. Either 
 
 ## Relays
 
-With `KAHN_RELAYS`, up to five members are asked in turn, beside the direct dial. A relay joins two bare connections, so TLS stays end to end. It takes only targets to which it has a direct stream.
-A new path first carries 16 KiB each way, and the direct one is tried again after 5 s, doubling to 60.
-
-In one live night of 28 workers with a tenth of the pairs silent for 35 s, they added 0.74 s to a lag of 0.75. No worker was replaced, and the bytes were right. Before, that night stood still until the repair.
-Where those pairs dropped only large packets, they added 1.15 s, which misses the aim of 1 s.
-
-They are off by default. Each relay that is asked costs a handshake, five times the dials above, and no large cluster has run them. The store, etcd and the gathering of small
-output do not use them, and the main simulator does not model them.
+At first up to five members were asked in turn, beside the direct dial, and only behind a switch. With a tenth of the pairs silent that added 0.74 s of lag, and 1.15 s where they dropped only large packets.
+[Relays by default](relays.md) replaced it.

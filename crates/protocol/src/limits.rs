@@ -73,8 +73,8 @@ const _: () = {
     assert!(HEARTBEAT + FATAL_PAUSE < SILENCE);
     // A dead worker is found by its heartbeats, before its peers blame their paths or drop their runs.
     assert!(SILENCE < LONGEST_SILENCE && LONGEST_SILENCE < PATH_TIMEOUT);
-    // A heartbeat finds another path before its sender is missed. Doubt can begin two looks late.
-    assert!(PATH_LOOK < PATH_DOUBT && HEARTBEAT + 2 * PATH_LOOK + PATH_DOUBT < QUIET);
+    // A heartbeat finds another path before its sender is missed. Doubt can begin two looks late, or three on a relayed path.
+    assert!(PATH_LOOK < PATH_DOUBT && HEARTBEAT + 3 * PATH_LOOK + PATH_DOUBT < QUIET);
     assert!(PATH_DOUBT + 4 * CONNECT_TIMEOUT < PATH_TIMEOUT);
     // The kernel gives up no sooner than a stream does: after pauses of 0.2, 0.4 and 0.8 s, and 13 of the longest.
     assert!(PATH_TIMEOUT < 1400 * MILLISECOND + 13 * LONGEST_RESEND_PAUSE);

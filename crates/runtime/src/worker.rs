@@ -220,13 +220,11 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
-    // `KAHN_RELAYS` sends streams through a third worker when their own path is dead, so that a night rides out silent
-    // pairs. It is off since it has not run on a large cluster, where starved machines look silent. Set it on all
-    // workers of a network whose links fail in pairs. See journal/decisions/resumable-streams.md.
-    let uses_relays = std::env::var_os("KAHN_RELAYS").is_some();
     let streams = {
         let _entered = bulk.enter();
-        Streams::new(credentials, contact.address, config.memory / UNACKNOWLEDGED_PART, uses_relays)
+        let streams = Streams::new(credentials, contact.address, config.memory / UNACKNOWLEDGED_PART);
+        kahn_store::SERVERS.share_with(&streams);
+        streams
     };
     journal.array().call_over(streams.clone());
     let addresses = (listener.local_addr(), contact.address);

@@ -1,7 +1,7 @@
-//! The HTTP client under S3. It keeps hold of its sockets, to see whether a put's bytes move and to stop them.
+//! The HTTP client under S3 and etcd. It keeps hold of its sockets, to see whether a put's bytes move and to stop them.
 
 use std::io::{self, IoSlice};
-use std::net::{Shutdown, SocketAddr};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -15,13 +15,11 @@ use http_body_util::BodyExt;
 use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
-use hyper_util::client::legacy::connect::{
-    CaptureConnection, Connected, Connection, HttpConnector, capture_connection,
-};
+use hyper_util::client::legacy::connect::{CaptureConnection, Connected, Connection, capture_connection};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kahn_transport::Lease;
 use object_store::client::{
     HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
 };
@@ -34,9 +32,11 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
 use crate::motion::Motion;
-use crate::{http, names};
+use crate::{http, names, servers};
 
-type Resolver = BoxCloneSyncService<Name, std::vec::IntoIter<SocketAddr>, io::Error>;
+/// For bytes that etcd leaves unanswered. All calls share one connection, which they would otherwise wait on for minutes.
+const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
+
 type Connector = BoxCloneSyncService<Uri, MaybeHttpsStream<MaybeHttpsStream<Socket>>, BoxError>;
 
 #[derive(Clone, Debug)]
@@ -44,18 +44,18 @@ pub struct Connections(Client<Connector, HttpRequestBody>);
 
 impl Connections {
     pub fn new(tls: Option<ClientConfig>, proxies: Matcher) -> Self {
+        Self::build(tls, proxies, false)
+    }
+
+    pub fn for_grpc(tls: Option<ClientConfig>) -> Self {
+        Self::build(tls, Matcher::builder().build_lossy(), true)
+    }
+
+    fn build(tls: Option<ClientConfig>, proxies: Matcher, is_grpc: bool) -> Self {
         let tls = Arc::new(tls.unwrap_or_else(trusting_nobody));
-        let resolver = service_fn(|name: Name| names::addresses(name.as_str().into()).boxed());
-        let mut tcp = HttpConnector::new_with_resolver(Resolver::new(resolver));
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(http::CONNECT_TIMEOUT));
-        tcp.set_keepalive(Some(2 * http::KEEPALIVE_GAP));
-        tcp.set_keepalive_interval(Some(http::KEEPALIVE_GAP));
-        tcp.set_keepalive_retries(Some(3));
-        let dialer = Dialer { tcp, tls: tls.clone(), proxies: proxies.into() };
+        let dialer = Dialer { tls: tls.clone(), proxies: proxies.into(), is_grpc };
         let mut client = Client::builder(TokioExecutor::new());
-        client.pool_timer(TokioTimer::new()).pool_max_idle_per_host(4);
+        client.pool_timer(TokioTimer::new()).pool_max_idle_per_host(4).http2_only(is_grpc);
         // The limit covers a proxy and the handshake too.
         let connector = Timeout::new(HttpsConnector::from((dialer.clone(), tls)), http::CONNECT_TIMEOUT);
         let connect = move |server: Uri| {
@@ -113,9 +113,9 @@ impl Drop for Unanswered {
 
 #[derive(Clone)]
 struct Dialer {
-    tcp: HttpConnector<Resolver>,
     tls: Arc<ClientConfig>,
     proxies: Arc<Matcher>,
+    is_grpc: bool,
 }
 
 impl Dialer {
@@ -135,7 +135,8 @@ impl Service<Uri> for Dialer {
     }
 
     fn call(&mut self, server: Uri) -> Self::Future {
-        let mut tcp = self.tcp.clone().map_response(|stream| Socket(Arc::new(Mutex::new(stream))));
+        let patience = self.is_grpc.then_some(DEAD_PATH_TIMEOUT);
+        let mut tcp = service_fn(move |server| Socket::dial(server, patience).boxed());
         let Some(proxy) = self.proxy(&server) else {
             return tcp.call(server).map(|socket| Ok(MaybeHttpsStream::Http(socket?))).boxed();
         };
@@ -147,13 +148,19 @@ impl Service<Uri> for Dialer {
 
 type Stream = TokioIo<TcpStream>;
 
-struct Socket(Arc<Mutex<Stream>>);
+struct Socket(Arc<(Mutex<Stream>, Lease)>);
 
 impl Socket {
+    async fn dial(server: Uri, patience: Option<Duration>) -> io::Result<Self> {
+        let (stream, lease) = servers::dial(server).await?;
+        SockRef::from(&stream).set_tcp_user_timeout(patience)?;
+        Ok(Self(Arc::new((Mutex::new(TokioIo::new(stream)), lease))))
+    }
+
     fn of(connection: &CaptureConnection) -> Option<Self> {
         let mut extras = Extensions::new();
         connection.connection_metadata().as_ref()?.get_extras(&mut extras);
-        extras.get::<Weak<Mutex<Stream>>>()?.upgrade().map(Self)
+        extras.get::<Weak<(Mutex<Stream>, Lease)>>()?.upgrade().map(Self)
     }
 
     /// Bytes move while some are sent and some acknowledged. On a dead path they are only sent, and a server that has
@@ -177,7 +184,7 @@ impl Socket {
     }
 
     fn stream(&self) -> MutexGuard<'_, Stream> {
-        self.0.lock().expect("no holder panics")
+        self.0.0.lock().expect("no holder panics")
     }
 }
 

@@ -1,12 +1,11 @@
-//! What the clients for S3 and etcd share, and the one for etcd.
+//! What the clients for S3 and etcd share.
 
 use std::net::IpAddr;
 use std::time::Duration;
 
-use reqwest::{Client, ClientBuilder, Url};
+use reqwest::Url;
 
-use crate::error::Kind;
-use crate::{Error, Result, names};
+use crate::{Error, Result};
 
 /// Long enough for one lost SYN to be sent again.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,51 +29,16 @@ pub fn parse_endpoints(what: &str, lists: &[impl AsRef<str>]) -> Result<Vec<Stri
     items.filter(|item| !item.is_empty()).map(parse).collect()
 }
 
+pub fn is_local(host: &str) -> bool {
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
 /// Whether others on the network can read and forge what goes to this address.
 pub fn is_exposed(endpoint: &str) -> bool {
-    let is_local = |host: &str| {
-        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-    };
     Url::parse(endpoint).is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_local))
 }
 
 /// Whether none of them needs TLS. No endpoints stand for Amazon's.
 pub fn are_plain(endpoints: &[String]) -> bool {
     !endpoints.is_empty() && endpoints.iter().all(|endpoint| endpoint.starts_with("http:"))
-}
-
-/// A client for each scheme. They notice dead servers in seconds.
-#[derive(Clone, Debug)]
-pub struct Clients {
-    plain: Client,
-    secure: Option<Client>,
-}
-
-impl Clients {
-    pub fn new(
-        place: &str,
-        tls: Option<rustls::ClientConfig>,
-        adjust: impl Fn(ClientBuilder) -> ClientBuilder,
-    ) -> Result<Self> {
-        // An error means that the program has chosen a provider already.
-        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let build = |builder: ClientBuilder| {
-            let builder = builder
-                .dns_resolver(names::Resolver)
-                .connect_timeout(CONNECT_TIMEOUT)
-                .tcp_keepalive(2 * KEEPALIVE_GAP)
-                .tcp_keepalive_interval(KEEPALIVE_GAP)
-                .redirect(reqwest::redirect::Policy::none());
-            adjust(builder).build().map_err(|error| Error::caused_by(Kind::Refused, place, &error))
-        };
-        Ok(Self {
-            // The system's authorities cost memory, and a bare container has none.
-            plain: build(ClientBuilder::new().no_proxy().tls_certs_only([]))?,
-            secure: tls.map(|tls| build(ClientBuilder::new().tls_backend_preconfigured(tls))).transpose()?,
-        })
-    }
-
-    pub fn for_url(&self, url: &str) -> &Client {
-        self.secure.as_ref().filter(|_| url.starts_with("https:")).unwrap_or(&self.plain)
-    }
 }

@@ -9,10 +9,9 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use reqwest::Url;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -94,17 +93,11 @@ pub async fn await_any(urls: &[String]) {
     while look_ups.next().await == Some(None) {}
 }
 
-pub struct Resolver;
-
-impl Resolve for Resolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        addresses(name.as_str().into()).map(|found| Ok(Box::new(found?) as Addrs)).boxed()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+
+    use futures_util::FutureExt;
 
     use super::*;
 

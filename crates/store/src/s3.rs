@@ -52,6 +52,7 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
         return Err(Error::refused(place, advice));
     }
     let endpoints = endpoints(settings)?;
+    crate::servers::add(&endpoints);
     // The role's token service is reached over TLS, whatever the endpoints are.
     let is_plain = has_keys && http::are_plain(&endpoints);
     let tls = (!is_plain).then(|| tls::configuration(&TLS, settings)).transpose()?;

@@ -40,6 +40,18 @@ pub async fn as_server(socket: &mut TcpStream, key: &hmac::Key) -> io::Result<()
     transcript.verify("client", read(socket).await?)
 }
 
+/// Has a relay's target show that it is a member. It then proves that to the asker by TLS, so no more is needed.
+pub async fn as_relay(socket: &mut TcpStream, key: &hmac::Key) -> io::Result<()> {
+    let ours = nonce()?;
+    socket.write_all(&ours).await?;
+    Transcript { key, text: hex::encode(ours) }.verify("target", read(socket).await?)
+}
+
+pub async fn as_target(socket: &mut TcpStream, key: &hmac::Key) -> io::Result<()> {
+    let theirs: Nonce = read(socket).await?;
+    socket.write_all(Transcript { key, text: hex::encode(theirs) }.prove("target").as_ref()).await
+}
+
 struct Transcript<'a> {
     key: &'a hmac::Key,
     text: String,

@@ -39,6 +39,7 @@ pub use connect::{connect, connect_encrypted};
 pub use credentials::Credentials;
 pub use listener::Listener;
 pub use resumable::{
-    End, Opening, Path, Piece, RELAY_GREETING, RESUMPTION_GREETING, Resumable, Sounding, Streams,
+    End, Lease, Opening, Path, Piece, RELAY_GREETING, RESUMPTION_GREETING, Resumable, Servers, Sounding,
+    Streams,
 };
 pub use stream::{Route, Stream};

@@ -16,7 +16,7 @@ use crate::tcp::configure;
 use crate::wire::Wire;
 use crate::{Credentials, Route, Stream, challenge, tls};
 
-/// A relay sends this before the first byte of the end that has asked it.
+/// A relay sends this and a challenge, before the first byte of the end that has asked it.
 pub const RELAYED: u8 = b'r';
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Room for every worker of the largest cluster to dial at once.
@@ -134,6 +134,7 @@ async fn authenticate(mut socket: TcpStream, credentials: Credentials) -> io::Re
     let route = if first == [RELAYED] { Route::Relayed } else { Route::Direct };
     if route == Route::Relayed {
         socket.read_u8().await?;
+        challenge::as_target(&mut socket, &credentials.0.challenge).await?;
     } else if first != [tls::HANDSHAKE_RECORD] && challenge::applies(&socket)? {
         challenge::as_server(&mut socket, &credentials.0.challenge).await?;
         return Ok(Stream::plain(socket));

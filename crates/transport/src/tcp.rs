@@ -39,14 +39,29 @@ fn resend_often(socket: &impl AsFd) {
 }
 
 /// Reads Linux's `tcp_info`, of which `libc` declares only the start. What a kernel doesn't fill in reads as 0.
-pub fn sound(socket: &impl AsFd) -> Sounding {
+fn read_info(socket: &impl AsFd) -> [u8; 232] {
     let mut info = [0u8; 232];
     let (socket, mut length) = (socket.as_fd().as_raw_fd(), info.len() as libc::socklen_t);
     // SAFETY: the socket is open, and the call writes no more than `length` bytes.
     unsafe {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut length)
     };
-    let field = |at: usize| u32::from_ne_bytes(info[at..at + 4].try_into().expect("4 bytes"));
+    info
+}
+
+fn field(info: &[u8], at: usize) -> u32 {
+    u32::from_ne_bytes(info[at..at + 4].try_into().expect("4 bytes"))
+}
+
+/// Since the far machine last sent bytes, or acknowledged any.
+pub fn since_answer(socket: &impl AsFd) -> Duration {
+    let info = read_info(socket);
+    Duration::from_millis(field(&info, 52).min(field(&info, 56)).into())
+}
+
+pub fn sound(socket: &impl AsFd) -> Sounding {
+    let info = read_info(socket);
+    let field = |at: usize| field(&info, at);
     let (probes, segment, in_flight, unsent, window) =
         (info[3], field(16), field(24), field(144), field(228));
     let (since_sending, since_answer) = (field(44), field(56));

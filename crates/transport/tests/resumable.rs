@@ -27,7 +27,7 @@ struct Member {
 
 impl Member {
     fn new(credentials: &Credentials, listener: Listener, end: End, far: SocketAddr, first: Stream) -> Self {
-        let streams = Streams::new(credentials.clone(), listener.local_addr(), 256 << 20, false);
+        let streams = Streams::new(credentials.clone(), listener.local_addr(), 256 << 20);
         let sockets = Arc::new(Mutex::new(vec![first.as_fd().try_clone_to_owned().unwrap()]));
         let (stream, resumptions) = (streams.watched(end, Some(far), first), Arc::<AtomicUsize>::default());
         let (accepted, count) = (sockets.clone(), resumptions.clone());

@@ -1,5 +1,5 @@
 """Workers' connections are reset, fall silent for good, while new ones work, or are cut for 6 s. Nobody has died.
-With relays, all but the leader also lose each other for good.
+Then all but the leader lose each other for good.
 
 Right: no worker is given up, the job is never restored, and it saves the right bytes. The control has no faults.
 """
@@ -59,9 +59,9 @@ def part():
     time.sleep(18)
 
 
-def trial(faults, settings):
+def trial(faults):
     subprocess.run(["nft", "flush", "ruleset"], check=True)
-    with Cluster({"KAHN_LOG": "info"} | settings) as cluster:
+    with Cluster({"KAHN_LOG": "info"}) as cluster:
         saved = lambda: cluster.status()["sinks"].get("out", {}).get("saved_bytes", 0)
         for port in PORTS:
             cluster.workers.append(
@@ -92,5 +92,5 @@ def trial(faults, settings):
     return wrong
 
 
-wrong = trial([reset, silence, reset, cut, silence], {}) + trial([part, reset, silence], {"KAHN_RELAYS": "1"})
+wrong = trial([reset, silence, reset, cut, silence]) + trial([part, reset, silence])
 verdict(not wrong, "; ".join(wrong) or "the job lost no worker")

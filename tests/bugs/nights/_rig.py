@@ -22,6 +22,8 @@ import time
 KAHN = os.environ["KAHN"]
 ETCD, SENDER, MAC = [1, 2, 3], 9, "02:00:00:00:00:01"
 CONTROL = "--control" in sys.argv
+# For `cut`: connections open and then carry nothing. A worker takes no relay to a server that answers its dials.
+ALL_BUT_DIALS = "tcp flags & syn == 0"
 
 
 def isolate():

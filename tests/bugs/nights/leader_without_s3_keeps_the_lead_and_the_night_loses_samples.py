@@ -1,4 +1,4 @@
-"""The leader, a spare that runs no process, loses its way to S3. It still reaches etcd and all workers, and they reach S3.
+"""The leader, a spare that runs no process, loses its way to S3, and no relay helps. It still reaches etcd and all workers, and they reach S3.
 With --date, its date is an hour off instead, so that S3 refuses it. The disks hold over a minute.
 
 Right: the night loses no sample, as when another worker takes the lead. With --control the other spare is hit instead."""
@@ -12,7 +12,7 @@ spares = [m for m in rig.workers if m not in listeners[0]]
 assert leader in spares, "the map leaves the leader as a spare"
 victim = next(m for m in spares if (m == leader) != CONTROL)
 rig.at(3)
-rig.date(victim, 3600) if rig.dates else rig.cut([victim], rig.minios)
+rig.date(victim, 3600) if rig.dates else rig.cut([victim], rig.minios, ALL_BUT_DIALS)
 while rig.now() < 96 and lost_seconds(rig) < 5:
     status = rig.status()
     rig.say(

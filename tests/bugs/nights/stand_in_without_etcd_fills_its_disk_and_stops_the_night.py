@@ -1,5 +1,5 @@
-"""A listener dies, and a spare holds its antennas' samples. That stand-in then loses its way to etcd. It still reaches
-all workers, and the map has another spare that is well.
+"""A listener dies, and a spare holds its antennas' samples. That stand-in then loses its way to etcd, and no relay helps.
+It still reaches all workers, and the map has another spare that is well.
 
 Right: the night goes on, and loses no sample. With --control the stand-in is cut off from everything instead.
 The disks hold 45 s, to keep this short. With --long they hold over a minute, and it goes on until samples are lost."""
@@ -18,7 +18,7 @@ rig.start(14)
 rig.until(lambda: len(rig.listing()) == 4)
 rig.map(["--antennas", "3", "--sample-rate", str(RATE)], "--spares", 1)
 assert f"{ip(14)}:7400" in rig.kahn("map", "--json").stdout, "the new worker is in the map"
-rig.cut([stand_in], None if CONTROL else ETCD)
+rig.cut([stand_in]) if CONTROL else rig.cut([stand_in], ETCD, ALL_BUT_DIALS)
 rig.at(35)
 while rig.now() < (240 if LONG else 90) and (lost_seconds(rig) < 10 if LONG else lag(rig) < 21):
     status = rig.status()

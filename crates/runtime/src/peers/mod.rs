@@ -213,7 +213,7 @@ impl Peers {
 async fn dial(
     from: Contact,
     to: Contact,
-    streams: &Streams,
+    streams: &Arc<Streams>,
     sharing: Option<&Sharing>,
     timeout: Duration,
 ) -> io::Result<Opened> {

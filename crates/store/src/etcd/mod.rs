@@ -18,15 +18,17 @@ use http_body_util::BodyExt;
 use login::Logins;
 use messages::{Compaction, Login, Session};
 pub use messages::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
+use object_store::client::{HttpError, HttpErrorKind, HttpResponse};
 use percent_encoding::percent_decode;
 use prost::Message;
 use tokio::time::timeout;
 pub use watch::Watch;
 
+use crate::connections::Connections;
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::{Kind, optional};
 use crate::settings::Settings;
-use crate::{Error, Result, http, tls};
+use crate::{Error, Result, http, servers, tls};
 
 const TIMEOUTS: Timeouts = Timeouts {
     kind: Some(("etcd", 0)),
@@ -36,7 +38,6 @@ const TIMEOUTS: Timeouts = Timeouts {
 const LONG_TIMEOUTS: Timeouts = Timeouts::fixed(Duration::from_secs(3600), Duration::from_secs(3600));
 /// A member is silent until these are done, and works on even if they are given up.
 const SLOW_METHODS: [&str; 3] = ["Auth/Authenticate", "KV/Compact", "Maintenance/Defragment"];
-const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS: tls::Service = tls::Service {
     authorities: "KAHN_ETCD_CA",
     identity: Some(["KAHN_ETCD_CERT", "KAHN_ETCD_KEY"]),
@@ -65,7 +66,7 @@ pub enum Length {
 }
 
 pub struct Client {
-    http: http::Clients,
+    http: Connections,
     members: Endpoints<Member>,
     place: String,
     warning: Once,
@@ -84,9 +85,7 @@ impl Client {
     pub fn new(urls: Vec<String>, settings: &Settings) -> Result<Self> {
         let place = format!("etcd at {}", urls.join(","));
         let tls = (!http::are_plain(&urls)).then(|| tls::configuration(&TLS, settings)).transpose()?;
-        let http = http::Clients::new(&place, tls, |builder| {
-            builder.http2_prior_knowledge().no_proxy().tcp_user_timeout(DEAD_PATH_TIMEOUT)
-        })?;
+        servers::add(&urls);
         let password = settings.get("KAHN_ETCD_PASSWORD").unwrap_or_default().into();
         let login = settings.get("KAHN_ETCD_USER").map(|name| Login { name: name.into(), password });
         let members = urls
@@ -94,7 +93,7 @@ impl Client {
             .map(|url| Member { logins: login.clone().map(|user| Logins::of(&url, user)), url })
             .collect();
         Ok(Self {
-            http,
+            http: Connections::for_grpc(tls),
             members: Endpoints::new(members, Role::ConsensusMember),
             place,
             warning: Once::new(),
@@ -218,10 +217,20 @@ impl Client {
         method: &str,
         body: Bytes,
         token: Option<&str>,
-    ) -> reqwest::RequestBuilder {
-        let request = self.http.for_url(&member.url).post(format!("{}/etcdserverpb.{method}", member.url));
-        let request = request.body(body).header("content-type", "application/grpc").header("te", "trailers");
-        if let Some(token) = token { request.header("token", token) } else { request }
+    ) -> impl Future<Output = Result<HttpResponse, HttpError>> + use<> {
+        let mut request = ::http::Request::post(format!("{}/etcdserverpb.{method}", member.url));
+        let headers = [
+            ("content-type", Some("application/grpc")),
+            ("te", Some("trailers")),
+            ("token", token),
+            // A member that has lost its leader would otherwise keep a watch open, and tell of nothing.
+            ("hasleader", (method == watch::METHOD).then_some("true")),
+        ];
+        for (name, value) in headers.into_iter().filter_map(|(name, value)| Some((name, value?))) {
+            request = request.header(name, value);
+        }
+        let (http, request) = (self.http.clone(), request.body(body.into()));
+        async move { http.send(request.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?).await }
     }
 
     fn post<Reply: Message + Default>(
@@ -243,18 +252,19 @@ impl Client {
 }
 
 async fn exchange<Reply: Message + Default>(
-    request: reqwest::RequestBuilder,
+    request: impl Future<Output = Result<HttpResponse, HttpError>>,
     place: String,
     silence: Duration,
     denial: Kind,
 ) -> Result<Reply> {
-    let unreachable =
-        |error: reqwest::Error| Error::caused_by(Kind::Unavailable, &place, &error.without_url());
+    let unreachable = |error: HttpError| Error::caused_by(Kind::Unavailable, &place, &error);
     let silent = |_| Error::unavailable(&place, format!("no answer in {silence:.0?}"));
-    let response = timeout(silence, request.send()).await.map_err(silent)?;
-    let response = response.and_then(reqwest::Response::error_for_status).map_err(unreachable)?;
+    let response = timeout(silence, request).await.map_err(silent)?.map_err(unreachable)?;
+    if !response.status().is_success() {
+        return Err(Error::unavailable(&place, format!("the reply is {}", response.status())));
+    }
     // A failed call has its status among the headers, or else (over TLS) in trailers after an empty body.
-    let (head, mut body) = ::http::Response::from(response).into_parts();
+    let (head, mut body) = response.into_parts();
     let (mut received, mut trailers) = (BytesMut::new(), head.headers);
     while let Some(frame) = timeout(silence, body.frame()).await.map_err(silent)? {
         match frame.map_err(unreachable)?.into_data() {

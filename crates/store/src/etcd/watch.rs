@@ -2,11 +2,15 @@
 //!
 //! The design is explained in `journal/decisions/asking-etcd-only-for-news.md`.
 
+use http_body_util::BodyExt;
+use object_store::client::{HttpError, HttpResponse};
 use prost::Message;
 use tokio::sync::watch::{Receiver, Sender, channel};
 
 use super::messages::{Event, WatchReply, WatchRequest};
 use super::{Client, KeyValue, PREFIX_BYTES, encode};
+
+pub const METHOD: &str = "Watch/Watch";
 
 /// It lasts until it breaks, or its last clone is dropped. If its member falls silent, so does the watch.
 #[derive(Clone)]
@@ -30,8 +34,7 @@ impl Client {
         let member = self.members.best();
         let token = member.logins.as_ref().and_then(|logins| logins.known());
         let body = encode(&WatchRequest::new(folder, &format!("{anchor}\0"), revision + 1));
-        // A member that has lost its leader would otherwise keep the watch open, and tell of nothing.
-        let request = self.request(member, "Watch/Watch", body, token.as_deref()).header("hasleader", "true");
+        let request = self.request(member, METHOD, body, token.as_deref());
         let ((sender, newest), folder, anchor) = (channel(None), folder.to_owned(), anchor.to_owned());
         // Replies that nobody read would hold up the connection's other calls.
         tokio::spawn(async move {
@@ -52,14 +55,14 @@ impl Client {
 }
 
 async fn pass_on(
-    request: reqwest::RequestBuilder,
+    request: impl Future<Output = Result<HttpResponse, HttpError>>,
     folder: &str,
     anchor: &str,
     newest: &Sender<Option<KeyValue>>,
 ) -> Option<()> {
-    let (mut replies, mut received) = (request.send().await.ok()?, Vec::new());
+    let (mut replies, mut received) = (request.await.ok()?.into_body(), Vec::new());
     loop {
-        received.extend(replies.chunk().await.ok()??);
+        received.extend(replies.frame().await?.ok()?.into_data().ok()?);
         while let Some(([_, length @ ..], rest)) = received.split_first_chunk::<PREFIX_BYTES>()
             && let Some((message, rest)) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)
         {

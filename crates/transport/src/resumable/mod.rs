@@ -1,49 +1,57 @@
 //! Streams that outlive their connections. Each byte is delivered once and in order, or the stream ends.
 //!
 //! When a stream's connection is reset, or the far machine leaves bytes unanswered for 300 ms, either end dials a fresh
-//! one. The old one stays in use until that has been taken. A stream ends when:
+//! one, directly and through a member that hears the other. The old one stays in use until that has been taken. A stream ends when:
 //!
 //! - the far end has dropped it, or another process has that address;
 //! - its connection has broken, and the far machine refuses a new one;
 //! - it has had no sound path for 16 s, or no room at the far end for a minute;
 //! - its connection has broken with bytes that it had no room to keep. On loopback it keeps none.
 //!
-//! `session` has the protocol, `race` the dialling, and `relay` the paths through other members. The design is explained in `journal/decisions/resumable-streams.md`.
+//! `session` has the protocol, `race` the dialling, `relay` the paths through other members, `witnesses` the choice of
+//! those, and `servers` their use for the store. The design is explained in `journal/decisions/resumable-streams.md`.
 
 mod race;
 mod relay;
 mod sending;
+mod servers;
 mod session;
 #[cfg(test)]
 mod simulation;
 mod watch;
+mod witnesses;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use kahn_protocol::limits::PATH_LOOK;
+use kahn_protocol::limits::{PATH_DOUBT, PATH_LOOK};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::AbortHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::race::RESUMPTION_GREETING;
 pub use self::relay::RELAY_GREETING;
+use self::relay::Target;
 use self::sending::Allowance;
 pub use self::sending::Piece;
+pub use self::servers::{Lease, Servers};
 pub use self::session::Path;
-use self::session::Session;
+use self::session::{Session, Standing};
 pub use self::watch::Sounding;
+use self::witnesses::Witnesses;
 use crate::{Credentials, Route, Stream};
 
 const MOST_HANDSHAKES: usize = 32;
+/// Long enough for the tokens that one dead path has held up to come to the next.
+const ALARM: Duration = Duration::from_secs(1);
 
 impl Path for Stream {
     fn sound(&self) -> Sounding {
@@ -85,11 +93,17 @@ impl End {
 pub struct Streams {
     credentials: Credentials,
     address: Option<SocketAddr>,
-    uses_relays: bool,
+    witnesses: Witnesses,
+    /// The targets that it is trying for others, and who has asked.
+    sought: Mutex<HashMap<Target, Vec<mpsc::Sender<Target>>>>,
+    servers: OnceLock<&'static Servers>,
     relayed: Semaphore,
+    /// When it last needed a relay, or was needed as one.
+    alarmed_at: Mutex<Option<Instant>>,
     open: Mutex<HashMap<End, Arc<Shared>>>,
     allowance: Allowance,
-    handshakes: Semaphore,
+    /// For direct paths and relayed ones, since the first may all hang.
+    handshakes: [Semaphore; 2],
 }
 
 /// How a stream begins.
@@ -107,11 +121,10 @@ type Prepare = Box<dyn Fn(Stream) -> io::Result<Stream> + Send + Sync>;
 impl Streams {
     /// Those of a process that listens at an address. They and those that it relays keep no more than `memory`.
     /// The current runtime looks after them.
-    pub fn new(credentials: Credentials, address: SocketAddr, memory: u64, uses_relays: bool) -> Arc<Self> {
+    pub fn new(credentials: Credentials, address: SocketAddr, memory: u64) -> Arc<Self> {
         let streams = Arc::new(Self {
             address: Some(address),
             allowance: Allowance::new(memory as usize),
-            uses_relays,
             ..Self::unreachable(credentials)
         });
         tokio::spawn(keep_looking(Arc::downgrade(&streams)));
@@ -127,11 +140,14 @@ impl Streams {
         Self {
             credentials,
             address: None,
-            uses_relays: false,
+            witnesses: Witnesses::default(),
+            sought: Mutex::default(),
+            servers: OnceLock::new(),
             relayed: Semaphore::new(relay::MOST_RELAYED),
+            alarmed_at: Mutex::default(),
             open: Mutex::default(),
             allowance: Allowance::default(),
-            handshakes: Semaphore::new(MOST_HANDSHAKES),
+            handshakes: [(); 2].map(|()| Semaphore::new(MOST_HANDSHAKES)),
         }
     }
 
@@ -162,7 +178,7 @@ impl Streams {
         let shared = Arc::new(Shared {
             end,
             far,
-            route: Mutex::new(session.sound_route()),
+            standing: Mutex::new(session.standing()),
             state: Mutex::new(State { session, owner: Waker::noop().clone() }),
             prepare: Box::new(prepare),
             doubted: Notify::new(),
@@ -176,6 +192,37 @@ impl Streams {
     /// Frees the memory of all that they keep. Until that has been read, a break ends the stream.
     pub fn forget(&self) {
         self.all().iter().for_each(|shared| shared.act(None, Session::forget));
+    }
+
+    /// Paths seldom die alone. Streams would find that out one after another, as tokens reach them, and their waits would
+    /// add up. So once a relay has been needed, all are tried at once, and are doubted sooner.
+    fn raise_alarm(&self) {
+        *lock(&self.alarmed_at) = Some(Instant::now());
+        for shared in self.all() {
+            if let Ok(State { session, owner }) = shared.state.try_lock().as_deref_mut() {
+                session.probe(&mut Context::from_waker(owner));
+            }
+        }
+    }
+
+    fn patience(&self) -> u64 {
+        if lock(&self.alarmed_at).is_some_and(|at| at.elapsed() < ALARM) { PATH_LOOK / 2 } else { PATH_DOUBT }
+    }
+
+    /// The members on other machines to which some stream stands so.
+    fn members(&self, test: impl Fn(Standing) -> bool) -> BTreeSet<SocketAddr> {
+        let open = lock(&self.open);
+        let fars =
+            open.values().filter(|shared| test(*lock(&shared.standing))).filter_map(|shared| shared.far);
+        fars.filter(|&far| relay::is_routed(far) && Some(far) != self.address).collect()
+    }
+
+    fn heard(&self) -> BTreeSet<SocketAddr> {
+        self.members(|standing| standing == Standing::Sound(Route::Direct))
+    }
+
+    fn doubted(&self) -> BTreeSet<SocketAddr> {
+        self.members(|standing| matches!(standing, Standing::Doubted(_)))
     }
 
     fn all(&self) -> Vec<Arc<Shared>> {
@@ -196,7 +243,7 @@ struct Shared {
     end: End,
     far: Option<SocketAddr>,
     /// As of the last look or change. The state may be locked for long.
-    route: Mutex<Option<Route>>,
+    standing: Mutex<Standing>,
     state: Mutex<State>,
     prepare: Prepare,
     doubted: Notify,
@@ -217,20 +264,23 @@ impl Shared {
     fn change<T>(&self, change: impl FnOnce(&mut Session<Box<dyn Path>>) -> T) -> T {
         let outcome = self.act(None, change);
         let state = lock(&self.state);
-        *lock(&self.route) = state.session.sound_route();
+        *lock(&self.standing) = state.session.standing();
         let owner = state.owner.clone();
         drop(state);
         owner.wake();
         outcome
     }
 
-    fn look(&self) {
+    fn look(&self, patience: u64) {
         // An owner that is reading or writing can hold the lock for long, on a busy machine.
         let Ok(mut state) = self.state.try_lock() else { return };
         let State { session, owner } = &mut *state;
-        if session.needs_looks() {
-            session.look(&mut Context::from_waker(owner));
-            *lock(&self.route) = session.sound_route();
+        let needs_look = session.needs_looks();
+        if needs_look {
+            session.look(&mut Context::from_waker(owner), patience);
+        }
+        *lock(&self.standing) = session.standing();
+        if needs_look {
             if session.wants_path() {
                 self.doubted.notify_one();
             }
@@ -246,7 +296,8 @@ async fn keep_looking(streams: Weak<Streams>) {
     loop {
         sleep(Duration::from_nanos(PATH_LOOK)).await;
         let Some(streams) = streams.upgrade() else { return };
-        streams.all().iter().for_each(|shared| shared.look());
+        let patience = streams.patience();
+        streams.all().iter().for_each(|shared| shared.look(patience));
     }
 }
 

@@ -1,20 +1,28 @@
 //! Finding a path for a stream, from either end.
 
+use std::collections::HashSet;
+use std::future::ready;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
+use futures_util::stream::poll_fn;
 use kahn_protocol::limits::{PATH_DOUBT, PATH_LOOK};
 use kahn_retry::Backoff;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::session::{Offer, Outcome, Path};
+use super::relay::{Target, is_routed};
+use super::session::{Offer, Outcome, Path, Session, Standing};
+use super::watch::{Sounding, Watch};
 use super::{End, Shared, Streams, lock};
 use crate::connect::{connect, dial, encrypt, in_time, secure};
-use crate::{Route, Stream};
+use crate::{Route, Stream, tcp};
 
 /// The first four bytes of a connection for [`Streams::resume`]. As the length of another greeting it is too great.
 pub const RESUMPTION_GREETING: u32 = u32::from_le_bytes(*b"rsm\xf1");
@@ -23,20 +31,21 @@ static PROOF: [u8; 16 << 10] = [0; _];
 /// Answers, in place of an offset.
 const UNKNOWN: u64 = u64::MAX;
 const DECLINED: u64 = u64::MAX - 1;
-/// Relays are asked one by one, so many looks after the first. A machine that nobody reaches then costs few handshakes.
-const RELAY_TURNS: [u64; 5] = [0, 1, 2, 6, 14];
 /// The bounds of the pause after which a relayed stream tries the direct way again.
 const RETURN_PAUSES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(60)];
 
 impl Streams {
     /// Like [`connect`](crate::connect), but through a relay if the member doesn't answer.
-    pub async fn connect(&self, far: SocketAddr) -> io::Result<Stream> {
+    pub async fn connect(self: &Arc<Self>, far: SocketAddr) -> io::Result<Stream> {
         // Boxed, since handshakes are large and the caller's future may last long.
         Box::pin(self.race(far, None)).await
     }
 
     /// Hands a connection to the stream that it is meant for. Its greeting has been read.
     pub async fn resume(&self, mut stream: Stream) -> io::Result<()> {
+        if stream.route() != Route::Direct {
+            self.raise_alarm();
+        }
         read_proof(&mut stream).await?;
         send(&mut stream, &PROOF).await?;
         let end = End(stream.read_u64_le().await?);
@@ -52,11 +61,14 @@ impl Streams {
         shared.filter(|_| answer < DECLINED).map_or(Ok(()), |shared| shared.adopt(offer.number, stream))
     }
 
-    pub(super) async fn keep_racing(&self, shared: &Shared) {
+    pub(super) async fn keep_racing(self: &Arc<Self>, shared: &Shared) {
         let (Some(far), mut backoff) = (shared.far, Backoff::default()) else { return };
         let mut returns = Backoff::new(RETURN_PAUSES[0], RETURN_PAUSES[1]);
         loop {
             let has_asked_relay = matches!(lock(&shared.state).session.route(), Some(Route::Through(_)));
+            if !has_asked_relay {
+                returns.reset();
+            }
             let go_back = async {
                 sleep(returns.pause()).await;
                 let offer =
@@ -71,8 +83,7 @@ impl Streams {
                 backoff.reset();
             }
             while shared.wants_path() {
-                let attempt = async { in_time(far, shared.offer(self.race(far, Some(shared)).await?)).await };
-                if let Err(error) = Box::pin(attempt).await {
+                if let Err(error) = Box::pin(self.renew_path(far, shared)).await {
                     tracing::debug!("a stream has no new path: {error}");
                     let is_refused = error.kind() == ErrorKind::ConnectionRefused;
                     let outcome = if is_refused { Outcome::Refused } else { Outcome::Failed };
@@ -83,39 +94,118 @@ impl Streams {
         }
     }
 
-    /// The first connection to open, for a new stream or to resume one. Only the direct one's failure is told.
-    async fn race(&self, far: SocketAddr, resumed: Option<&Shared>) -> io::Result<Stream> {
-        let direct = async {
-            let outcome = async { self.shake_hands(dial(far).await?, Route::Direct, resumed).await }.await;
-            // That is no word from the far machine.
-            if self.uses_relays && outcome.as_ref().is_err_and(is_unreachable) {
-                sleep(Duration::from_nanos(2 * PATH_DOUBT)).await;
+    async fn renew_path(self: &Arc<Self>, far: SocketAddr, shared: &Shared) -> io::Result<()> {
+        let recovery = async {
+            while shared.wants_path() {
+                sleep(Duration::from_nanos(PATH_LOOK)).await;
             }
-            outcome
+        };
+        let stream = tokio::select! { stream = self.race(far, Some(shared)) => stream?, () = recovery => return Ok(()) };
+        let (left, route) = (lock(&shared.state).session.standing(), stream.route());
+        in_time(far, shared.offer(stream)).await?;
+        if let Standing::Doubted(Some(dead)) = left
+            && dead != route
+        {
+            let beside = self.all().into_iter().filter(|it| it.far == Some(far) && it.end != shared.end);
+            let followers = beside.filter(|it| *lock(&it.standing) == Standing::Sound(dead));
+            followers.for_each(|it| it.act(None, Session::follow));
+        }
+        Ok(())
+    }
+
+    /// The first connection to open, for a new stream or to resume one. Only the direct one's failure is told.
+    async fn race(self: &Arc<Self>, far: SocketAddr, resumed: Option<&Shared>) -> io::Result<Stream> {
+        if self.address.is_none() || !is_routed(far) {
+            return in_time(far, async { self.shake_hands(dial(far).await?, Route::Direct, resumed).await })
+                .await;
+        }
+        let is_relayed = |standing| matches!(standing, Standing::Sound(route) if route != Route::Direct);
+        let (follows, dialled) =
+            (resumed.is_none() && self.members(is_relayed).contains(&far), OnceLock::new());
+        let direct = async {
+            // A first connection carries no proof, so it would open on a path that drops only large packets.
+            if follows {
+                sleep(Duration::from_nanos(PATH_DOUBT)).await;
+            }
+            match dial(far).await {
+                Ok(socket) => {
+                    _ = dialled.set(socket.as_fd().try_clone_to_owned()?);
+                    self.shake_hands(socket, Route::Direct, resumed).await
+                }
+                Err(error) => {
+                    // That is no word from the far machine.
+                    if is_unreachable(&error) {
+                        sleep(Duration::from_nanos(2 * PATH_DOUBT)).await;
+                    }
+                    Err(error)
+                }
+            }
+        };
+        let relayed = async {
+            if resumed.is_some() {
+                sleep(Duration::from_nanos(PATH_LOOK / 10)).await;
+            } else if !follows {
+                self.await_silence(&dialled).await;
+            }
+            self.race_relays(far, resumed, !follows).await
         };
         let race = async {
-            tokio::select! {
-                biased;
-                outcome = direct => outcome,
-                Some(stream) = self.race_relays(far, resumed), if self.uses_relays => Ok(stream),
-            }
+            tokio::select! { biased; outcome = direct => outcome, stream = relayed => Ok(stream) }
         };
         in_time(far, race).await
     }
 
-    async fn race_relays(&self, far: SocketAddr, resumed: Option<&Shared>) -> Option<Stream> {
-        let known = self.known_relay(far);
-        let is_in_doubt = resumed.is_some() || known.is_some();
-        sleep(Duration::from_nanos(if is_in_doubt { PATH_LOOK / 4 } else { PATH_DOUBT })).await;
-        let relays = known.into_iter().chain(self.draw_relays(far)).zip(RELAY_TURNS);
-        let tries = Vec::from_iter(relays.map(|(relay, turn)| {
-            Box::pin(async move {
-                sleep(Duration::from_nanos(turn * PATH_LOOK)).await;
-                check_need(resumed)?;
-                self.shake_hands(self.dial_through(relay, far).await?, Route::Through(relay), resumed).await
-            })
-        }));
-        if tries.is_empty() { None } else { Some(select_ok(tries).await.ok()?.0) }
+    /// A relay is tried only if the far member was heard both just before a direct dial and just after it. One that was
+    /// held up for a while thus gets a direct path, or keeps its old one.
+    async fn race_relays(self: &Arc<Self>, far: SocketAddr, resumed: Option<&Shared>, dials: bool) -> Stream {
+        let (target, (routes, mut chosen)) = (&Target::Member(far), mpsc::unbounded_channel());
+        let open = |route| async move {
+            check_need(resumed)?;
+            let socket = match route {
+                Route::Through(relay) => self.dial_through(relay, target).await?,
+                _ => dial(far).await?,
+            };
+            self.shake_hands(socket, route, resumed).await
+        };
+        let choose = async {
+            let pause = Duration::from_nanos(PATH_LOOK / 2);
+            let mut pauses = Backoff::new(pause, Duration::from_nanos(PATH_DOUBT));
+            let mut tried = HashSet::new();
+            loop {
+                let mut stale_at = Instant::now() + Duration::from_nanos(PATH_DOUBT);
+                if dials {
+                    self.search(target, None).next().await;
+                    _ = routes.send(Route::Direct);
+                    stale_at = Instant::now() + Duration::from_nanos(PATH_DOUBT);
+                    sleep(pause).await;
+                }
+                let mut search = self.search(target, None);
+                while let Ok(relay) = timeout_at(stale_at, search.next()).await
+                    && Instant::now() < stale_at
+                {
+                    if tried.insert(relay) {
+                        _ = routes.send(Route::Through(relay));
+                        sleep(pauses.pause()).await;
+                    }
+                }
+            }
+        };
+        let tries = poll_fn(|context| chosen.poll_recv(context)).map(|route| Box::pin(open(route)));
+        let mut opened = tries.buffer_unordered(usize::MAX).filter_map(|outcome| ready(outcome.ok()));
+        tokio::select! { Some(stream) = opened.next() => stream, never = choose => never }
+    }
+
+    /// A handshake that is only slow, as when a whole cluster starts, is no reason for two more.
+    async fn await_silence(&self, dialled: &OnceLock<OwnedFd>) {
+        let (mut watch, unanswered) =
+            (Watch::default(), Sounding::Waiting { answered: 0, round_trip: Duration::ZERO });
+        loop {
+            watch.look(Some(dialled.get().map_or(unanswered, tcp::sound)), false, self.patience());
+            if watch.was_silent() {
+                return;
+            }
+            sleep(Duration::from_nanos(PATH_LOOK)).await;
+        }
     }
 
     async fn shake_hands(
@@ -124,7 +214,8 @@ impl Streams {
         route: Route,
         resumed: Option<&Shared>,
     ) -> io::Result<Stream> {
-        let turn = if resumed.is_some() { self.handshakes.acquire().await.ok() } else { None };
+        let turns = &self.handshakes[usize::from(route != Route::Direct)];
+        let turn = if resumed.is_some() { turns.acquire().await.ok() } else { None };
         // A machine that was only held up has by now answered on the old path too, and is spared the handshake.
         check_need(resumed)?;
         let stream = match route {
@@ -132,6 +223,9 @@ impl Streams {
             _ => encrypt(socket, &self.credentials).await?.by(route),
         };
         drop(turn);
+        if resumed.is_some() && route != Route::Direct {
+            self.raise_alarm();
+        }
         if resumed.is_some() { prove(stream).await } else { Ok(stream) }
     }
 }

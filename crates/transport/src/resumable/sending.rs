@@ -30,16 +30,15 @@ impl Piece for Vec<u8> {
     }
 }
 
-/// The memory that is left for the pieces that a process's streams keep.
+/// The memory that is left for the pieces that a process's streams keep, and how much there was.
 #[derive(Clone, Default)]
-pub(super) struct Allowance(Arc<AtomicUsize>);
+pub(super) struct Allowance(Arc<AtomicUsize>, usize);
 
 impl Allowance {
     pub fn new(bytes: usize) -> Self {
-        Self(Arc::new(bytes.into()))
+        Self(Arc::new(bytes.into()), bytes)
     }
 
-    #[cfg(test)]
     pub fn left(&self) -> usize {
         self.0.load(Relaxed)
     }
@@ -137,6 +136,10 @@ impl Sending {
         {
             self.kept_from += piece.size() as u64;
         }
+    }
+
+    pub fn is_short_of_room(&self) -> bool {
+        self.allowance.left() < self.allowance.1 / 2
     }
 
     pub fn can_rewind(&self) -> bool {

@@ -20,6 +20,9 @@ use crate::Route;
 const HEADER_BYTES: usize = 20;
 /// In place of a length, it ends the stream.
 const LAST_RECORD: u32 = u32::MAX;
+/// Added to a length, it has the bytes acknowledged at the next look. Hundreds of streams that each waited for their usual
+/// acknowledgement would use up the allowance, and then be unable to leave a dead path.
+const URGENT: u32 = 1 << 31;
 /// An acknowledgement waits behind no more than this.
 const LONGEST_RECORD: u64 = 4 << 20;
 /// This much is acknowledged at the next look, even if there is nothing else to write.
@@ -58,6 +61,14 @@ pub(super) enum Outcome {
     Refused,
     /// Nothing has been learnt.
     Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Sound(Route),
+    /// Its path is silent, or has broken.
+    Doubted(Option<Route>),
+    Ended,
 }
 
 /// The state of the records on one path.
@@ -106,7 +117,12 @@ pub(super) struct Session<P> {
     /// How long those have differed.
     owed_for: u64,
     must_tell: bool,
+    /// Where the last urgent record ends.
+    urgent_until: u64,
     watch: Watch,
+    must_move: bool,
+    /// A record without bytes is on its way, to try the path.
+    is_probing: bool,
     /// The far machine had everything up to here, at the last look.
     sounded: u64,
     /// The far program has acknowledged more since the last look.
@@ -129,7 +145,10 @@ impl<P: Path> Session<P> {
             told: 0,
             owed_for: 0,
             must_tell: false,
+            urgent_until: 0,
             watch: Watch::default(),
+            must_move: false,
+            is_probing: false,
             sounded: 0,
             has_moved: false,
             ending: None,
@@ -174,9 +193,13 @@ impl<P: Path> Session<P> {
     }
 
     fn leave_path(&mut self, why: ErrorKind) {
-        let why = self.course.take().and_then(|course| course.failure).unwrap_or(why);
-        if !self.can_resume() {
-            self.end(why, "the connection has ended");
+        match self.course.take() {
+            _ if self.can_resume() => {}
+            // That may be the relay's doing, so it must not look like the far end's.
+            Some(course) if course.path.route() != Route::Direct => {
+                self.end(ErrorKind::TimedOut, "the connection through a relay has ended")
+            }
+            course => self.end(course.and_then(|it| it.failure).unwrap_or(why), "the connection has ended"),
         }
     }
 
@@ -221,7 +244,10 @@ impl<P: Path> Session<P> {
         } else if length == LAST_RECORD {
             self.end(ErrorKind::UnexpectedEof, "the other end has closed the stream");
         } else {
-            (course.header_read, course.unread) = (0, offset..offset + u64::from(length));
+            (course.header_read, course.unread) = (0, offset..offset + u64::from(length & !URGENT));
+            if length & URGENT != 0 {
+                self.urgent_until = course.unread.end;
+            }
             self.acknowledge(acknowledged);
         }
     }
@@ -231,7 +257,7 @@ impl<P: Path> Session<P> {
             self.end(ErrorKind::InvalidData, "the other end claims bytes that were never sent");
         } else if offset > self.sending.acknowledged {
             self.sending.acknowledge(offset);
-            (self.watch, self.has_moved) = (Watch::default(), true);
+            (self.watch, self.has_moved) = (Watch::default(), self.has_unsounded());
         }
     }
 
@@ -245,10 +271,11 @@ impl<P: Path> Session<P> {
             let length = (self.sending.end - self.sending.cursor).min(LONGEST_RECORD) as u32;
             let is_last = length == 0 && std::mem::take(&mut self.is_finishing);
             if length > 0 || is_last || self.must_tell {
+                let urgency = if self.sending.is_short_of_room() { URGENT } else { 0 };
                 course.header_out[..8].copy_from_slice(&self.sending.cursor.to_le_bytes());
                 course.header_out[8..16].copy_from_slice(&self.received.to_le_bytes());
                 course.header_out[16..]
-                    .copy_from_slice(&if is_last { LAST_RECORD } else { length }.to_le_bytes());
+                    .copy_from_slice(&if is_last { LAST_RECORD } else { length | urgency }.to_le_bytes());
                 (course.unwritten, course.needs_flush) = ([HEADER_BYTES, length as usize], true);
                 (self.told, self.owed_for, self.must_tell) = (self.received, 0, false);
             }
@@ -285,25 +312,32 @@ impl<P: Path> Session<P> {
         self.path().map(P::route)
     }
 
-    /// The route, unless the path is in doubt.
-    pub fn sound_route(&self) -> Option<Route> {
-        self.route().filter(|_| !self.watch.was_silent())
+    pub fn standing(&self) -> Standing {
+        match self.route() {
+            _ if self.has_ended() => Standing::Ended,
+            Some(route) if !self.watch.was_silent() => Standing::Sound(route),
+            route => Standing::Doubted(route),
+        }
     }
 
-    /// A relay's machine answers even if the relay is frozen, or cut off from the far end. So there the far program must.
+    /// Has it seek another path once, since a stream beside it has found this way dead.
+    pub fn follow(&mut self) {
+        self.must_move = true;
+    }
+
+    /// A relay's machine answers even if the relay is frozen, or cut off from the far end. So there the far program must,
+    /// which it does at its next look.
     fn sound(&self, path: &P) -> Sounding {
-        if path.route() == Route::Direct {
+        if path.route() == Route::Direct || self.sending.acknowledged >= self.sending.cursor {
             path.sound()
-        } else if self.sending.acknowledged >= self.sending.cursor {
-            Sounding::Idle
         } else {
             let answered = self.sending.acknowledged + self.received;
-            Sounding::Waiting { answered, round_trip: Duration::from_nanos(PATH_LOOK) }
+            Sounding::Waiting { answered, round_trip: Duration::from_nanos(PATH_LOOK / 2) }
         }
     }
 
     fn has_unsounded(&self) -> bool {
-        self.sending.end > self.sounded.max(self.sending.acknowledged)
+        self.is_probing || self.sending.end > self.sounded.max(self.sending.acknowledged)
     }
 
     /// While this holds, [`Session::look`] must be called every [`PATH_LOOK`].
@@ -314,15 +348,15 @@ impl<P: Path> Session<P> {
     }
 
     /// It also acknowledges, since the owner may have nothing to write. The context must be the owner's.
-    pub fn look(&mut self, context: &mut Context) {
+    pub fn look(&mut self, context: &mut Context, patience: u64) {
         self.sending.must_keep_for = self.sending.must_keep_for.saturating_sub(PATH_LOOK);
         let is_in_doubt = self.has_unsounded() || self.watch.is_troubled();
         if self.path().is_none() || !std::mem::take(&mut self.has_moved) && is_in_doubt {
             let sounding = self.path().map(|path| self.sound(path));
             if sounding == Some(Sounding::Idle) {
-                self.sounded = self.sending.cursor;
+                (self.sounded, self.is_probing) = (self.sending.cursor, false);
             }
-            self.watch.look(sounding, self.sending.cursor < self.sending.end);
+            self.watch.look(sounding, self.sending.cursor < self.sending.end, patience);
         }
         if self.watch.has_run_out() {
             self.end(ErrorKind::TimedOut, "nothing gets through to the other end");
@@ -330,7 +364,19 @@ impl<P: Path> Session<P> {
         let owed = self.received - self.told;
         self.owed_for += if owed > 0 { PATH_LOOK } else { 0 };
         self.must_tell |= owed >= MOST_OWED || self.owed_for >= LONGEST_ACKNOWLEDGEMENT_DELAY;
-        self.must_tell |= owed > 0 && self.route() != Some(Route::Direct);
+        self.must_tell |= owed > 0 && (self.told < self.urgent_until || self.route() != Some(Route::Direct));
+        self.tell(context);
+    }
+
+    /// Has an idle path show that it works. The context must be the owner's.
+    pub fn probe(&mut self, context: &mut Context) {
+        if self.may_resume && !self.has_unsounded() {
+            (self.is_probing, self.must_tell) = (true, true);
+            self.tell(context);
+        }
+    }
+
+    fn tell(&mut self, context: &mut Context) {
         if self.must_tell && self.sending.cursor == self.sending.end {
             while let Poll::Ready(Ok(1..)) = self.poll_write(context) {}
         }
@@ -339,7 +385,7 @@ impl<P: Path> Session<P> {
     /// Whether its path has failed, or is silent at this moment. One that has forgotten bytes can only wait.
     pub fn wants_path(&self) -> bool {
         let is_doubted = self.path().is_none_or(|path| self.watch.is_silent(|| self.sound(path)));
-        is_doubted && !self.has_ended() && self.can_resume()
+        (is_doubted || self.must_move) && !self.has_ended() && self.can_resume()
     }
 
     /// Whether no path has proved sound since the last trouble.
@@ -372,6 +418,7 @@ impl<P: Path> Session<P> {
 
     /// After [`Outcome::Taken`], the path is to be adopted.
     pub fn conclude(&mut self, outcome: Outcome) {
+        self.must_move = false;
         match outcome {
             Outcome::Taken(received) => self.acknowledge(received),
             Outcome::Unknown if self.may_be_early => {}
@@ -389,7 +436,7 @@ impl<P: Path> Session<P> {
     /// Moves to a path, unless it has found a later one meanwhile.
     pub fn adopt(&mut self, number: u64, path: P) {
         if number > self.number && !self.has_ended() {
-            self.number = number;
+            (self.number, self.must_move) = (number, false);
             self.leave_path(ErrorKind::ConnectionReset);
             if !self.has_ended() {
                 self.sending.rewind();

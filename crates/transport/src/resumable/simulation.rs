@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fastrand::Rng;
-use kahn_protocol::limits::{CONNECT_TIMEOUT, PATH_LOOK, PATH_TIMEOUT};
+use kahn_protocol::limits::{CONNECT_TIMEOUT, PATH_DOUBT, PATH_LOOK, PATH_TIMEOUT};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -166,6 +166,8 @@ enum Fault {
     /// A firewall refuses new connections for a while.
     Refusals,
     Forgetting,
+    /// Another stream has found a dead path.
+    Alarm,
     Closing,
     Kill,
     /// New connections open, but carry no records. It lasts.
@@ -244,6 +246,10 @@ impl World {
             Fault::Freeze => program.frozen_until = self.now + self.random.u64(..2 * PATH_TIMEOUT),
             Fault::Refusals => self.refuses_until = self.now + self.random.u64(..PATH_TIMEOUT / 3),
             Fault::Forgetting => program.session.iter_mut().for_each(Session::forget),
+            Fault::Alarm if both => program.session.iter_mut().for_each(Session::follow),
+            Fault::Alarm => {
+                program.session.iter_mut().for_each(|it| it.probe(&mut Context::from_waker(Waker::noop())))
+            }
             Fault::Closing => program.session.iter_mut().for_each(Session::close),
             Fault::Kill => program.session = None,
             Fault::SmallPacketsOnly => self.drops_records = true,
@@ -299,7 +305,7 @@ impl World {
             own.read += into.filled().len();
         }
         if self.now.is_multiple_of(PATH_LOOK) && session.needs_looks() {
-            session.look(context);
+            session.look(context, PATH_DOUBT);
         }
         let is_open = end == 0 || self.now >= self.opens_at;
         if is_open
@@ -409,6 +415,33 @@ fn no_live_process_is_called_dead_and_every_byte_arrives_once() {
 }
 
 #[test]
+fn following_and_probing_lose_nothing_and_come_to_rest() {
+    for seed in seeds() {
+        let mut world = World::new(seed, PLENTY);
+        world.suffer(&[Fault::Silence, Fault::Reset, Fault::Alarm, Fault::Alarm]);
+        world.assert_settles(seed);
+        world.inflict(Fault::Silence);
+        world.inflict(Fault::Alarm);
+        world.assert_settles(seed);
+    }
+}
+
+#[test]
+fn a_relay_that_dies_does_not_pass_for_the_far_end() {
+    for seed in seeds() {
+        let mut world = World::new(seed, 0);
+        lock(&world.connections[0]).is_relayed = true;
+        world.run_until(SECOND, true);
+        world.programs[0].session.as_mut().unwrap().push(Box::new(vec![7]));
+        world.programs[0].sent.push(7);
+        world.step(false);
+        lock(&world.connections[0]).is_reset = [true; 2];
+        world.run_until(2 * SECOND, true);
+        assert_eq!(world.endings()[0].map(|(_, kind)| kind), Some(ErrorKind::TimedOut), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_full_window_is_no_silence() {
     for seed in seeds() {
         let mut world = World::new(seed, PLENTY);
@@ -467,6 +500,21 @@ fn a_change_of_path_never_ends_a_stream_that_is_short_of_memory() {
         offers += world.offers;
     }
     assert!(offers > 0);
+}
+
+/// Between two usual acknowledgements it sends more than it can keep.
+#[test]
+fn a_stream_asks_for_acknowledgements_before_it_must_forget() {
+    for seed in seeds() {
+        let mut world = World::new(seed, 1000);
+        for _ in 0..100 + seed % 200 {
+            world.programs[0].session.as_mut().unwrap().push(Box::new(vec![7; 10]));
+            world.programs[0].sent.extend([7; 10]);
+            world.step(false);
+        }
+        world.inflict(Fault::Reset);
+        world.assert_settles(seed);
+    }
 }
 
 #[test]

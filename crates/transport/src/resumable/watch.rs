@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kahn_protocol::limits::{ORPHAN_TIMEOUT, PATH_DOUBT, PATH_LOOK, PATH_TIMEOUT};
+use kahn_protocol::limits::{ORPHAN_TIMEOUT, PATH_LOOK, PATH_TIMEOUT};
 
 /// A process that reads nothing for this long has been given up long ago, and its own runs are over. So ending its stream
 /// blames nobody, and frees what waits for it.
@@ -38,13 +38,13 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// The stream has no path if there is no sounding.
-    pub fn look(&mut self, sounding: Option<Sounding>, has_unwritten: bool) {
+    /// The stream has no path if there is no sounding. A path is silent after `patience` and two round trips.
+    pub fn look(&mut self, sounding: Option<Sounding>, has_unwritten: bool, patience: u64) {
         match (sounding, self.still) {
             (None, _) => self.trouble += PATH_LOOK,
             (Some(Sounding::Waiting { answered, round_trip }), Some((known, span))) if known == answered => {
                 self.still = Some((known, span + PATH_LOOK));
-                self.is_silent = span + PATH_LOOK >= PATH_DOUBT + 2 * round_trip.as_nanos() as u64;
+                self.is_silent = span + PATH_LOOK >= patience + 2 * round_trip.as_nanos() as u64;
                 self.trouble += PATH_LOOK;
             }
             (Some(Sounding::Waiting { answered, .. }), _) => {
