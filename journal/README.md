@@ -217,6 +217,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The present build beside the release](measurements/beside-the-release.md), on separate machines.
 - [Why the long night fell behind](measurements/why-the-night-fell-behind.md): starved machines, and one slow store server.
 - [Live runs in detail](measurements/live-runs.md): each full-size night, and each fault of ten minutes on 100 workers.
+- [Where the time goes when late seats move](measurements/full-size-with-moves.md): copies and plain moves on 400 workers.
 - [A live night with slack](measurements/first-live-night-with-slack.md): holders and relays on 400 workers.
 - [Where the time goes at full size](measurements/where-the-time-goes.md): 29 times the limit, two thirds of it idle behind silent links.
 - [Separate machines, up to 82c55b8](measurements/real-machines-before.md): the earlier clusters' figures.
