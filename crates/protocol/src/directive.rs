@@ -184,7 +184,7 @@ pub struct Reached {
 pub struct Trail {
     /// Its thread.
     pub thread: u32,
-    /// How many tokens it has yet to read from other seats, or to write for them or the store.
+    /// How many tokens it has yet to write for other seats or the store.
     pub left: u64,
     /// Whether some process has work to do.
     pub is_busy: bool,

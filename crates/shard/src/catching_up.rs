@@ -84,7 +84,7 @@ impl Shard {
         self.chase(index, chase);
     }
 
-    fn chase(&mut self, mut index: ProcessIndex, mut chase: Chase) {
+    pub(crate) fn chase(&mut self, mut index: ProcessIndex, mut chase: Chase) {
         if self.now >= self.chases.passed_since + CHASE_GAP / 2 {
             (self.chases.passed, self.chases.passed_since) = (BTreeSet::new(), self.now);
         }

@@ -17,6 +17,7 @@ use kahn_protocol::planted::Planted;
 
 use crate::Shard;
 use crate::channels::Far;
+use crate::message::Chase;
 use crate::processes::Wait;
 
 /// Whether the plan is for a copy that must not run, since that would be a second writer outside the store.
@@ -42,19 +43,20 @@ impl Shard {
         let mut left = 0u64;
         for ((queue, &head), &was) in self.channels.indexes().zip(heads).zip(before.as_ref().unwrap_or(heads))
         {
-            let (end, own) = (&self.channels[queue], self.channels.queue(queue));
-            // Only its readers and writers in other seats, and the store, would wait for it.
-            if head == u64::MAX || end.is_channel() && !self.channels.is_copied(queue) {
+            // Only its readers in other seats, and the store, would wait for it. How far it has read depends on its queues' room.
+            let (end, written) = (&self.channels[queue], self.channels.queue(queue).pushed());
+            let is_sent = matches!(end.far, Far::Reader(_)) && self.channels.is_copied(queue);
+            if head == u64::MAX || !is_sent && end.sink().is_none() {
                 continue;
             }
-            left = left.saturating_add(was.saturating_sub(if end.reader.is_some() {
-                own.head()
-            } else {
-                own.pushed()
-            }));
-            if matches!(end.far, Far::Reader(_)) {
+            let writer = end.owner();
+            if is_sent {
                 self.channels.follow(queue, head);
                 self.note_credit(queue);
+            }
+            if written < was {
+                left = left.saturating_add(was - written);
+                self.chase(writer, Chase::default());
             }
         }
         if self.channels.has_dropped_kept() {

@@ -222,6 +222,7 @@ impl fmt::Display for EventKind {
                     "lost: the journal no longer has {bytes}{from}, so later output may have zeros there: {cause}"
                 )
             }
+            Self::Move { cause, .. } if cause.reason == super::Reason::CopyDropped => write!(f, "{cause}"),
             Self::Move { paused_ms, cause, replaced } => {
                 write!(f, "moved processes in {paused_ms:.0} ms: {cause}{}", replacements(replaced))
             }

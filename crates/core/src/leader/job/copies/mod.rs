@@ -157,7 +157,8 @@ fn stop(scope: &mut Scope, (seat, life): (Seat, Epoch), [host, worker]: [Contact
         scope.record(EventKind::Move {
             replaced: [(host.address.to_string(), worker.address.to_string())].into(),
             paused_ms: 0.0,
-            cause: Reason::CopyDropped.saying(format!("a second copy was dropped, since {why}")),
+            cause: Reason::CopyDropped
+                .saying(format!("a second copy on worker {} was dropped, since {why}", host.address)),
         });
     }
 }
@@ -313,7 +314,7 @@ impl Job {
         };
         let why = match (&news, &mut copy.stage) {
             (News::Notice(Notice::Trails(trail)), _) => {
-                copy.race.trails.insert(trail.thread, *trail);
+                copy.race.note(*trail);
                 return None;
             }
             (_, Stage::Seated) => None,
