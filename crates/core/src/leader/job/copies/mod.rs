@@ -41,6 +41,8 @@ use crate::leader::scope::Scope;
 const FOLLOW_GAP: Time = 50 * MILLISECOND;
 /// Its writers' floors wait for the pinned one, and must not get so old that they are given up.
 const LONGEST_COPY: Time = OLDEST_FLOOR / 2;
+/// Every seat must hear of a takeover. So those of a large run go together, this far apart for each seat.
+const TAKEOVER_GAP: Time = MILLISECOND;
 const UNKEPT: &str = "its floors were no longer kept";
 
 #[derive(Default)]
@@ -52,6 +54,8 @@ pub(super) struct Copies {
     forbidden: BTreeSet<Seat>,
     /// The members' count of changes, when it last looked for copies that are not its own.
     seen: Option<u64>,
+    /// No copy takes over before this time, unless its seat is lost.
+    next_takeovers: Time,
 }
 
 struct Copy {
@@ -352,11 +356,12 @@ impl Job {
     pub(super) fn advance_copies(&mut self, scope: &mut Scope) {
         let State::Placed(run) = &mut self.state else { return };
         run.copies.stop_strays(scope, &run.roster);
+        let may_take_over = scope.io.now >= run.copies.next_takeovers;
         for seat in Vec::from_iter(run.copies.by_seat.keys().copied()) {
             match self.advance_copy(scope, seat) {
                 Verdict::Wait => {}
                 Verdict::TakeOver(why) => {
-                    if self.take_over(scope, seat, true) {
+                    if may_take_over && self.take_over(scope, seat, true) {
                         tracing::info!("the copy of seat {seat} of {} has taken over: {why}", scope.name);
                     }
                 }
@@ -445,6 +450,7 @@ impl Job {
         self.give_seat(scope, seat, (host, Some(post)), cause);
         if let State::Placed(run) = &mut self.state {
             copy.stage = Stage::Seated;
+            run.copies.next_takeovers = scope.io.now + run.roster.posts.len() as Time * TAKEOVER_GAP;
             run.copies.by_seat.insert(seat, copy);
         }
         true
