@@ -54,6 +54,13 @@ Four things had kept this from being safe.
 A move still costs the checkpoint if the old life does not answer in 9 s, has an ending that is in no floor, or is saving its own unsent backlog; or if the new one has read past
 tokens of a loop that were yet to be saved. A new leader gives up the one under way, if the run has had lives.
 
+## What a move costs the others
+
+On a replay of 400 slow machines, the first build made things worse: at seven moves a second, workers fell silent. Each move was treated as a new leader's start.
+It sent every seat four directives, asked every shard for its whole load, and polled all with surveys until the replay was over.
+Now only the new life is briefed, and lives that go together share one message to the rest. Loads are read at most once a second amid moves, and nobody is surveyed until a second after the last, unless something waits.
+In the simulator, 93 moves among 40 seats cost 4,872 directives, or 1.3 for each seat and move. Each still restarts every shard's search for deadlocks.
+
 ## A lost worker with no spare
 
 Its seats go to the busy workers with the fewest seats, if their threads' firings would then take at most 80% of the time. A job on fewer than eight workers
@@ -70,6 +77,9 @@ of which at least 1,189 had parts of two lives of a seat, and gave up 1,379, mos
 | 8 | with 1 to 3 MB of memory, a move found floors, kept tokens or room gone, and the job restarted | fewer, since a move needs the seat's own floor; open |
 | 1 | a worker and its keeper were both unheard, so the next life began from the floor of the life before, and the job restarted | open |
 
+The drills found three more. An heir that got its legacy, and lost its leader before the order, applied it to the next checkpoint, which then lacked snapshots. A legacy now has its number, and the leader counts the snapshots.
+A drained seat began from the floor of its life before, since that was on a worker that stayed; the latest life now comes first, and its keeper must deny having its floors before older ones count. And a new leader took a former keeper's copy, an old bug which the log now prevents.
+
 **My wrong guess** was that a reader with no checksum agrees on one as it attaches. It does so only once its writer has caught up, and a floor from before
 then failed a sound job as not deterministic. It now states none until then.
 
@@ -79,4 +89,5 @@ On real processes, with eight idle workers and no spare, a killed worker's seat 
 
 - With little memory, a guest's arrival can make its host drop kept tokens or floors just as another seat moves. The job then restarts from its floors.
 - The log keeps a number for each life of a run, to find stray output. That is about 20 bytes a move, until the run ends.
-- Every life sends the list of all lives to every seat.
+- Every seat gets the whole list of lives for each move.
+- A recovery's `replaced` names one heir for a worker that had several seats.

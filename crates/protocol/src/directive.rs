@@ -33,8 +33,8 @@ pub enum Directive {
     Urge(u64),
     /// The seat's next life is in the log. Stop for good, say where, and hand in what there is of the checkpoint.
     Retire,
-    /// For the [`Directive::Checkpoint`] that follows: earlier lives of the seat have saved these.
-    Inherit(Vec<Saved>),
+    /// Before the [`Directive::Checkpoint`] with this number: earlier lives of the seat have saved these for it.
+    Inherit(u64, Vec<Saved>),
     /// Give up this checkpoint.
     Abandon(u64),
     /// This worker keeps the seat's floors from now on, unless no other is up.

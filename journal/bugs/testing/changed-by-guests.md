@@ -5,3 +5,5 @@
 | `planted::output_from_a_replaced_life` | The planted rule takes only a replaced life's output, and no longer its other news. Its sign "never stops" became "a checkpoint is ahead" | A replaced life has no post, so its answers have nobody to go to. Its output still makes the next life's fail to follow, and the first checkpoint then shows that |
 | the checker's `halt`, when a shard is stopped | Not for a life that the log has replaced | Its worker may have other seats. The run would have counted as broken from then on, which turns checks off |
 | "the store holds the job up in silence" | A new life forgets the ignored request, as a fault does. The next one is noted again | The request may be that of the life that ends, and its successor may reach the store |
+| `known::a_new_leader_begins_no_life_from_a_former_keepers_copy`, which had to fail | It is now the second half of `no_life_begins_from_a_former_keepers_copy`, and must pass | The log names a former keeper, so a new leader drops its copy |
+| `relief::an_unpaced_job_meets_faults_and_changes_as_it_takes_up_floors` | 96 seeds, the first 24 among them | It must reach a restore of floors, which none of 24 did once the schedule had shifted. No seed broke a promise |

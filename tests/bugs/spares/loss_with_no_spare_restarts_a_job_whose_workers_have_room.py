@@ -21,7 +21,7 @@ with Cluster() as site:
     processes, channels = {}, []
     for index in range(8):
         stages = {
-            "numbers": {"kind": "count", "rate": 1000, "tokens": 25_000, "step": index + 1},
+            "numbers": {"kind": "count", "rate": 20, "tokens": 600, "step": index + 1},
             "pick": {"kind": "filter", "modulus": 10},
             "out": {"kind": "sink"},
         }

@@ -351,6 +351,13 @@ impl Members {
         self.changes += 1;
     }
 
+    pub fn expect_floor(&mut self, keeper: Contact, id: FloorId) {
+        if let Some(member) = self.links.get(&keeper.id).and_then(|link| self.by_link.get_mut(link)) {
+            let unknown = HeldFloor { is_copy: true, processes: vec![], is_sealed: false, outline: None };
+            member.floors.entry(id).or_insert(unknown);
+        }
+    }
+
     pub fn note_sealed(&mut self, link: Link, outlines: Vec<(FloorId, Option<Outline>)>) {
         let floors = &mut self.by_link.get_mut(&link).expect("only members report").floors;
         for (id, outline) in outlines {

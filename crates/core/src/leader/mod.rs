@@ -28,7 +28,7 @@ use std::sync::Arc;
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, Heartbeat, News, Profile, RunReport};
-use kahn_protocol::ledger::{EventKind, JobState, Reason, RunId};
+use kahn_protocol::ledger::{EventKind, JobState, Reason, RunId, WorkerId};
 use kahn_protocol::lives::{Seat, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
@@ -168,8 +168,10 @@ impl Leader {
         match message {
             // A worker that has a dead leader's address dials itself, and may have won by the time it hears that.
             Control::Hello(profile, runs, floors) if link == Link::Own || profile.contact != self.contact => {
+                let worker = profile.contact.id;
                 self.admit(io, link, *profile, runs);
                 self.members.note_floors(link, floors, &[]);
+                self.drop_former_copies(io, worker);
             }
             Control::Holds(gained, lost) if is_member => self.members.note_floors(link, gained, &lost),
             Control::Sealed(outlines) if is_member => self.members.note_sealed(link, outlines),
@@ -320,6 +322,18 @@ impl Leader {
             run <= ledger.last_run
                 && current.get(&run).is_none_or(|lives| life < lives.of(seat) && !is_retiring)
         });
+    }
+
+    /// A keeper that has been away may have missed its replacement.
+    fn drop_former_copies(&mut self, io: &mut Io, worker: WorkerId) {
+        for job in self.log.ledger().jobs.values() {
+            for (&seat, &(life, _)) in job.former_keepers.iter().filter(|(_, (_, id))| *id == worker) {
+                self.members.drop_floors(io, |id, keeper| {
+                    (id.run, id.slot.worker, id.life) == (job.run, seat, life)
+                        && keeper.is_some_and(|it| it.id == worker)
+                });
+            }
+        }
     }
 
     /// A leader that has been replaced doesn't know the latest runs, so it leaves their floors alone.

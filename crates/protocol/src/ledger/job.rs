@@ -56,6 +56,9 @@ pub struct Job {
     /// The seats that have changed hands in its latest run.
     #[serde(default, skip_serializing_if = "Lives::is_empty")]
     pub lives: Lives,
+    /// By seat of that run: the last [`RunChange::FormerKeeper`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_keepers: BTreeMap<crate::lives::Seat, (crate::lives::Epoch, super::WorkerId)>,
     /// The last number that a copy has drawn in that run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_copy: Option<crate::lives::Epoch>,
@@ -289,6 +292,7 @@ impl Job {
             archive: None,
             workers: vec![],
             lives: Lives::default(),
+            former_keepers: BTreeMap::new(),
             last_copy: None,
             unseated: vec![],
             most_workers: 0,
@@ -449,7 +453,7 @@ impl Job {
                 self.has_missed_checkpoint =
                     self.started_run > self.checkpoint.as_ref().map_or(0, |it| it.run);
                 (self.run, self.begun_run, self.stall) = (*run, *run, None);
-                (self.lives, self.last_copy) = Default::default();
+                (self.lives, self.last_copy, self.former_keepers) = Default::default();
                 self.heard.clear();
                 self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|it| (it.looping, it.unread) = (None, None));
@@ -510,6 +514,7 @@ impl Job {
                     self.floors.entry(self.run).or_default();
                 }
             }
+            &RunChange::FormerKeeper(seat, life, id) => _ = self.former_keepers.insert(seat, (life, id)),
             &RunChange::Copy(number) => self.last_copy = self.last_copy.max(Some(number)),
             &RunChange::Life(seat, worker) | &RunChange::Takeover(seat, worker, _) => {
                 let copy = if let &RunChange::Takeover(.., number) = change { Some(number) } else { None };

@@ -133,6 +133,8 @@ pub enum RunChange {
     },
     /// This worker begins the next life, in this seat. Nothing more is committed for the seat's earlier lives.
     Life(crate::lives::Seat, Contact),
+    /// Another worker keeps the floors of this life of a seat, so any copy that the one with this id has is out of date.
+    FormerKeeper(crate::lives::Seat, crate::lives::Epoch, WorkerId),
     /// A copy of some seat has drawn this number, so no other life gets it.
     Copy(crate::lives::Epoch),
     /// As [`RunChange::Life`], for the copy that has this number.

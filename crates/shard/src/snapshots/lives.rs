@@ -92,7 +92,7 @@ impl Snapshots {
 
     /// Takes up what earlier lives have left of the checkpoint that has just been ordered.
     pub(super) fn inherit(&mut self, cx: &mut Context) {
-        let legacy = std::mem::take(&mut self.legacy);
+        let Some((_, legacy)) = self.legacy.take() else { return };
         let own = Vec::from_iter(
             legacy.iter().filter_map(|saved| Some((cx.processes.find(saved.process)?, saved))),
         );

@@ -135,8 +135,8 @@ pub(crate) struct Snapshots {
     is_frozen: bool,
     /// Some seat of the run has had more than one.
     pub has_lives: bool,
-    /// For the next order.
-    pub legacy: Vec<Saved>,
+    /// For the order with this number.
+    pub legacy: Option<(u64, Vec<Saved>)>,
 }
 
 impl Snapshots {
@@ -149,7 +149,7 @@ impl Snapshots {
             effects: VecDeque::new(),
             is_frozen: false,
             has_lives: false,
-            legacy: vec![],
+            legacy: None,
         }
     }
 
@@ -177,7 +177,6 @@ impl Snapshots {
             self.consider_all();
             self.inherit(cx);
         }
-        self.legacy.clear();
     }
 
     /// A marker can overtake the order, so either begins a checkpoint. Returns whether it is under way.

@@ -205,6 +205,7 @@ impl Checker<'_> {
             | RunChange::Paced
             | RunChange::Stalled(_)
             | RunChange::Heard(..)
+            | RunChange::FormerKeeper(..)
             | RunChange::WorkerDied => {}
         }
     }

@@ -7,7 +7,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde_json::json;
 
 use super::lives::{draft, source};
-use super::{after, scenario};
+use super::{Pipelines, after, scenario};
 use crate::faults::{Fault, Trap};
 use crate::scenario::{AMPLE_MEMORY, Scenario};
 use crate::world::World;
@@ -84,4 +84,18 @@ fn workers_with_guests_and_their_leaders_die_or_leave_amid_moves() {
     for reached in ["runs adopted", "drains completed", "recoveries"] {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }
+}
+
+#[test]
+fn a_move_costs_each_other_seat_little_more_than_one_directive() {
+    let (workers, job) = (40, Pipelines { tokens_a_second: 10, ..Pipelines::light(40, 12) });
+    let [calm, moving] = [0, 10 * SECOND].map(|until| {
+        let scenario = scenario(workers, (AMPLE_MEMORY, 0), vec![job.workload(0)], &[]);
+        let mut world = World::new(&scenario, Rng::with_seed(0), false);
+        world.weather.moves = (until, 200 * MILLISECOND);
+        world.run().tally
+    });
+    let (moves, more) = (moving.count("lives"), moving.count("directives") - calm.count("directives"));
+    println!("{moves} moves cost {more} directives");
+    assert!(moves >= 50 && more < 2 * moves * u64::from(workers), "{moves} moves cost {more} directives");
 }

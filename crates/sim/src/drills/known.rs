@@ -4,7 +4,7 @@ use fastrand::Rng;
 use kahn_protocol::time::MILLISECOND;
 use serde_json::json;
 
-use super::lives::{draft, old_copy, repeat};
+use super::lives::{draft, repeat};
 use super::{Pipelines, after, scenario};
 use crate::faults::Fault;
 use crate::scenario::{AMPLE_MEMORY, Scenario};
@@ -17,12 +17,6 @@ fn two_deaths_at_once_restart_nothing() {
         scenario(7, (AMPLE_MEMORY, 0), vec![workload], &[after(3, Fault::CrashWithKeeper, 6)])
     });
     assert_eq!(tally.count("restarts"), 0, "the job restarted");
-}
-
-#[test]
-#[should_panic(expected = "the floors lack tokens")]
-fn a_new_leader_begins_no_life_from_a_former_keepers_copy() {
-    repeat(|random| old_copy(random, true));
 }
 
 /// Its queues are full, and too heavy for a floor to hold.

@@ -118,7 +118,7 @@ pub(super) fn two_deaths(random: &mut Rng) -> Scenario {
 }
 
 /// The former keeper is back before the leader has given it up.
-pub(super) fn old_copy(random: &mut Rng, leader_dies: bool) -> Scenario {
+fn old_copy(random: &mut Rng, leader_dies: bool) -> Scenario {
     let trap = Trap { length: 5 * SECOND / 2, ..midway(random, Fault::OldCopy { leader_dies }) };
     scenario(8, (AMPLE_MEMORY, 0), vec![stream(random)], &[trap])
 }
@@ -282,8 +282,10 @@ fn a_worker_dies_after_its_keeper_or_with_it() {
 
 #[test]
 fn no_life_begins_from_a_former_keepers_copy() {
-    let (_, tally) = repeat(|random| old_copy(random, false));
-    assert!(tally.count("lives") > 0 && tally.count("lives from a former keeper's copy") == 0, "{tally}");
+    for leader_dies in [false, true] {
+        let (_, tally) = repeat(|random| old_copy(random, leader_dies));
+        assert!(tally.count("lives") > 0 && tally.count("lives from a former keeper's copy") == 0, "{tally}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use kahn_protocol::time::{SECOND, Time};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::holdups::{corner_turn, seconds};
-use super::lives::repeat;
+use super::lives::attempt;
 use super::{after, scenario, seeds};
 use crate::faults::{Fault, Trap};
 use crate::scenario::{AMPLE_MEMORY, Scenario};
@@ -75,10 +75,13 @@ fn a_slow_store_or_a_narrow_link_moves_nothing() {
 #[test]
 fn an_unpaced_job_meets_faults_and_changes_as_it_takes_up_floors() {
     use Fault::{CrashWithKeeper, Drain, LeaderCrash, Mend, Pause, SeatCrash, Set, Stop};
-    let (_, tally) = repeat(|random| {
+    let drill = |random: &mut fastrand::Rng| {
         let fault = pick(random, &[SeatCrash, CrashWithKeeper, LeaderCrash, Drain, Pause, Set, Stop, Mend]);
         let second = Trap { delay: random.u64(..15 * SECOND), ..after(1, fault, 6) };
         balanced(4, random.usize(..3), false, &[after(1, Fault::SlowMachine, 100), second])
-    });
+    };
+    // Few seeds restart the job while its floors are of use.
+    let passed = |seed| attempt(drill, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+    let tally = seeds(96).into_par_iter().map(passed).reduce(Tally::default, Tally::merge);
     assert!(tally.count("lives") > 0 && tally.count("restores of floors") > 0, "{tally}");
 }

@@ -80,6 +80,7 @@ impl World<'_> {
 
     pub(super) fn send_control(&mut self, worker: usize, link: Link, message: Control) {
         if let Some(&(connection, side)) = self.worker(worker).links.get(&link) {
+            self.tally.add("directives", matches!(message, Control::Direct(..)).into());
             // No leader can know of a death at once, so a run may be given to a worker that has just died.
             let far = self.connections[connection].workers[1 - side];
             if let Control::Prepare(plan) = &message

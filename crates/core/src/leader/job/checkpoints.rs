@@ -87,6 +87,7 @@ pub(super) struct Complete {
 pub(super) struct Checkpoints {
     state: State,
     workers: usize,
+    processes: usize,
     least_rest: Time,
     rest: Time,
     /// How long the store had been busy with a checkpoint, at the last commit.
@@ -132,6 +133,7 @@ impl Checkpoints {
         Self {
             state: State::Resting(NEVER),
             workers,
+            processes,
             least_rest,
             rest: least_rest,
             store_time: 0,
@@ -313,7 +315,7 @@ impl Checkpoints {
         let State::Gathering(open) = &mut self.state else { return vec![] };
         let urge = (self.urged == self.number).then_some(Directive::Urge(self.number));
         let directives = |(seat, saved)| {
-            let directives = [Some(Directive::Inherit(saved)), open.order.clone(), urge.clone()];
+            let directives = [Some(Directive::Inherit(self.number, saved)), open.order.clone(), urge.clone()];
             directives.into_iter().flatten().map(move |directive| (seat, directive))
         };
         open.heirs.extract_if(.., |&seat, _| may_have(seat)).flat_map(directives).collect()
@@ -351,6 +353,8 @@ impl Checkpoints {
             complete.objects.extend(part.objects);
             complete.pieces.extend(part.pieces);
         }
+        let saved = complete.pieces.iter().filter(|piece| piece.tokens.is_none()).map(|piece| piece.process);
+        assert_eq!(BTreeSet::from_iter(saved).len(), self.processes, "every process has a snapshot");
         Some(complete)
     }
 

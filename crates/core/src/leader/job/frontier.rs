@@ -26,12 +26,15 @@ use kahn_process::Role;
 use kahn_protocol::directive::{Behind, Directive, Survey, Taken};
 use kahn_protocol::ledger::{Job, RunChange};
 use kahn_protocol::lives::{Epoch, Seat};
-use kahn_protocol::time::Time;
+use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Backoff;
 
 use super::roster::Roster;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
+
+/// Unless something waits for the answer, nobody is asked about a move's replay until none has moved for this long.
+const REST_AFTER_MOVE: Time = SECOND;
 
 type Pending = Vec<(RunChange, Option<OnCommit>)>;
 
@@ -70,6 +73,7 @@ pub(super) struct Frontier {
     /// A replay may last minutes, and each survey costs every shard a message.
     backoff: Backoff<Time>,
     ask_again_at: Time,
+    rests_until: Time,
 }
 
 struct Open {
@@ -118,9 +122,10 @@ impl Frontier {
     }
 
     /// The same for a life that will say where it has stopped. A checkpoint stays.
-    pub fn retire(&mut self, life @ (seat, _): (Seat, Epoch)) {
+    pub fn retire(&mut self, now: Time, life @ (seat, _): (Seat, Epoch)) {
         self.behind = Behind::Writing;
         (self.backoff, self.ask_again_at) = Default::default();
+        self.rests_until = now + REST_AFTER_MOVE;
         self.unsettled.insert(life);
         self.uncovered.retain(is_checkpoint);
         if let Some(open) = &mut self.survey {
@@ -195,11 +200,19 @@ impl Frontier {
     /// Whether to ask now. With `is_polled`, something else waits for the run to get further.
     pub fn is_due(&self, now: Time, is_polled: bool) -> bool {
         let is_wanted = self.uncovered.iter().any(|it| self.may_commit(it)) || !self.proofs.is_empty();
-        self.is_free() && (is_wanted || (is_polled || self.is_behind()) && now >= self.ask_again_at)
+        self.is_free()
+            && (is_wanted
+                || (is_polled || self.is_behind() && (self.has_lost || now >= self.rests_until))
+                    && now >= self.ask_again_at)
     }
 
     fn may_commit(&self, change: &(RunChange, Option<OnCommit>)) -> bool {
         !self.is_behind() || !self.has_lost && is_checkpoint(change)
+    }
+
+    /// Something waits for the replay.
+    pub fn hurry(&mut self) {
+        self.rests_until = 0;
     }
 
     pub fn is_free(&self) -> bool {

@@ -89,6 +89,7 @@ impl Job {
             (OnCommit::Seat(seat), State::Placed(run), _) => {
                 run.seats.note_logged(seat);
                 run.retirees.note_logged(scope);
+                run.keepers.iter_mut().for_each(|keepers| keepers.note_logged(scope, &run.roster));
             }
             (OnCommit::Farewell(seat, life), State::Placed(run), Some(placement)) => {
                 run.frontier.settle(scope, placement.graph(), (seat, life))

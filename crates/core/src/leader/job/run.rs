@@ -45,6 +45,8 @@ use crate::leader::scope::Scope;
 const LEAVER_PATIENCE: Time = 15 * SECOND;
 /// Fresh floors that take longer cost a slow machine more than they save.
 const HANDOVER_PATIENCE: Time = SECOND;
+/// A reading costs every shard a long message, and each new life begins the readings afresh.
+const READING_GAP: Time = SECOND;
 const AGE_GAP: Time = SECOND;
 const CUT_OFF_CHECK_GAP: Time = SECOND;
 
@@ -110,6 +112,9 @@ pub(super) struct Run {
     pub retirees: Retirees,
     /// When it was placed, or a seat was last given to another worker.
     placed_at: Time,
+    /// Set while the seats have yet to hear of some new life: whether they may lack more than that.
+    untold: Option<bool>,
+    reads_at: Time,
     pub checkpoints: Checkpoints,
     /// `None` unless it has started, and raises floors.
     pub keepers: Option<Keepers>,
@@ -160,6 +165,8 @@ impl Run {
             seats: Seats::default(),
             retirees: Retirees::default(),
             placed_at: now,
+            untold: None,
+            reads_at: 0,
             checkpoints: Checkpoints::new(
                 BTreeSet::from_iter(roster.shards.iter().map(|slot| slot.worker)).len(),
                 processes,
@@ -257,7 +264,7 @@ impl Run {
     /// Has the workers go.
     pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History) {
         self.take_up(scope, placement, history, None);
-        self.brief(scope, placement);
+        self.brief(scope, placement, None);
         tracing::debug!("all workers of {} have restored their part", scope.name);
     }
 
@@ -298,29 +305,52 @@ impl Run {
         }
     }
 
-    /// Tells the workers all that a life must know before it goes, and then to go. Those that have gone take no harm.
-    fn brief(&mut self, scope: &mut Scope, placement: &Placement) {
+    /// Tells one seat or all what a life must know before it goes, and then to go. Those that have gone take no harm.
+    fn brief(&mut self, scope: &mut Scope, placement: &Placement, only: Option<Seat>) {
         let Phase::Started { age, at, .. } = self.phase else { panic!("a run is taken up before it goes") };
+        let is_meant = |index: usize| only.is_none_or(|seat| seat as usize == index);
+        let tell = |scope: &mut Scope, directive: Directive| {
+            self.roster.direct_each(scope.io, |index| is_meant(index).then(|| directive.clone()))
+        };
         if !scope.job.lives.is_empty() {
             let lives = self.lives(scope);
-            self.roster.direct(scope.io, &lives);
-            self.copies.tell_lives(scope, &lives);
+            if only.is_none() {
+                self.copies.tell_lives(scope, &lives);
+            }
+            tell(scope, lives);
+        }
+        // It may get a marker of one that is over.
+        if self.checkpoints.last() > 0 && !self.checkpoints.is_gathering(self.checkpoints.last()) {
+            tell(scope, Directive::Abandon(self.checkpoints.last()));
         }
         match &mut self.keepers {
             Some(keepers) => keepers.advance(scope, &self.roster),
-            None if self.is_dormant => self.roster.direct(scope.io, &Directive::KeepNothingYet),
-            None => self.roster.direct(scope.io, &Directive::KeepNothing),
+            None if self.is_dormant => tell(scope, Directive::KeepNothingYet),
+            None => tell(scope, Directive::KeepNothing),
         }
         if !self.branches.is_empty() {
             let mut by_worker = vec![vec![]; self.roster.layout.workers.len()];
             self.branches.iter().for_each(|&id| by_worker[self.roster.index_of(id)].push(id));
             self.roster.direct_each(scope.io, |index| {
-                Some(Directive::GuardEndings(std::mem::take(&mut by_worker[index])))
+                is_meant(index).then(|| Directive::GuardEndings(std::mem::take(&mut by_worker[index])))
             });
         }
         self.stop.tell(scope, &self.roster, placement.graph());
         self.settings.advance(scope, &self.roster, placement.graph());
-        self.roster.direct(scope.io, &Directive::Go(age + (scope.io.now - at)));
+        tell(scope, Directive::Go(age + (scope.io.now - at)));
+    }
+
+    /// Lives that go together cost each other seat one message, and its detector one fresh start.
+    fn tell_of_lives(&mut self, scope: &mut Scope, placement: &Placement) {
+        match self.untold.take() {
+            Some(true) => self.brief(scope, placement, None),
+            Some(false) => {
+                let lives = self.lives(scope);
+                self.roster.direct(scope.io, &lives);
+                self.copies.tell_lives(scope, &lives);
+            }
+            None => {}
+        }
     }
 
     fn lives(&self, scope: &Scope) -> Directive {
@@ -364,8 +394,7 @@ impl Run {
     /// Brings every worker up to what any of them was told by that leader. With a seat vacant, that is all out of date.
     pub fn catch_up(&mut self, scope: &mut Scope, placement: &Placement, assignment: &Assignment) {
         if self.seats.are_full() {
-            self.brief(scope, placement);
-            self.end_checkpoint(scope);
+            self.brief(scope, placement, None);
             assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
         }
     }
@@ -398,6 +427,7 @@ impl Run {
         }
         if let Some(post) = self.roster.posts.get(&seat) {
             self.store_waits.note(now, post.link, next, None);
+            self.keepers.iter_mut().for_each(|keepers| keepers.note_ending(seat, post.life));
         }
         self.usage.remove(&seat);
         self.handovers.remove(&seat);
@@ -414,7 +444,7 @@ impl Run {
         self.findings.forget(now, &processes);
         if let Some(post) = retiring {
             self.retirees.add(scope, seat, post, self.roster.shards_of(seat).count());
-            self.frontier.retire((seat, post.life));
+            self.frontier.retire(now, (seat, post.life));
             self.checkpoints.retire(now, (seat, post.life));
         } else {
             self.frontier.forget(seat);
@@ -428,14 +458,7 @@ impl Run {
         let is_dropped =
             self.frontier.go_back().iter().any(|change| matches!(change, RunChange::Checkpoint(_)));
         self.checkpoints.lose_seat(scope.io.now, is_dropped);
-        self.end_checkpoint(scope);
-    }
-
-    /// Tells any life that has had a marker of the last checkpoint, unless that is still under way.
-    fn end_checkpoint(&self, scope: &mut Scope) {
-        if !self.checkpoints.is_gathering(self.checkpoints.last()) {
-            self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
-        }
+        self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
     }
 
     /// The frontier has gone back, and these processes with it.
@@ -460,8 +483,16 @@ impl Run {
         if !Planted::LastingHold.is_on() {
             (self.stop, self.settings) = Default::default();
         }
-        self.end_checkpoint(scope);
-        self.brief(scope, placement);
+        // No question about a replay may reach a seat before the news of it.
+        if self.awaits_calm(scope) || scope.job.pause.is_some() {
+            self.brief(scope, placement, None);
+        } else {
+            self.brief(scope, placement, Some(seat));
+            self.untold = self.untold.max(Some(is_awaited));
+        }
+        if !is_awaited && scope.io.now >= self.reads_at {
+            self.reads_at = scope.io.now + READING_GAP;
+        }
         let (now, history) =
             (scope.io.now, self.balance.take().expect("the run has started").into_history(false));
         self.balance =
@@ -503,6 +534,7 @@ impl Run {
     /// An audit takes no checkpoints, and is neither stopped nor balanced.
     pub fn advance(&mut self, scope: &mut Scope, placement: &Placement, is_audit: bool) -> Option<Outcome> {
         let (now, graph) = (scope.io.now, placement.graph());
+        self.tell_of_lives(scope, placement);
         let unfit = self.broken_paths.blame(scope, self.placed_at);
         if let Some((worker, cause)) =
             unfit.or_else(|| self.cut_off_worker(scope, placement)).or_else(|| self.stranded_leaver(scope))
@@ -582,13 +614,18 @@ impl Run {
                 keepers.urge(scope, &self.roster);
             }
             self.stop.tell(scope, &self.roster, graph);
+            if self.awaits_calm(scope) || scope.job.pause.is_some() {
+                self.frontier.hurry();
+            }
             let has_anyone = self.roster.briefed().next().is_some();
             let may_survey = self.seats.are_full() || has_anyone && self.frontier.has_checkpoint();
             if !self.endings.advance(scope, &mut self.frontier) && may_survey {
                 self.stop.survey(scope, &self.roster, graph, &mut self.frontier);
             }
             self.settings.advance(scope, &self.roster, graph);
-            if let Some(balance) = self.balance.as_mut().filter(|_| self.seats.are_full()) {
+            if let Some(balance) =
+                self.balance.as_mut().filter(|_| self.seats.are_full() && now >= self.reads_at)
+            {
                 balance.advance(scope, &self.roster, graph);
             }
         }

@@ -122,6 +122,8 @@ impl Keeper {
                 held.floor.outline()
             });
             if outline.is_none() {
+                // Its first copy may be on the way.
+                self.least.insert(id, SEALED);
                 self.told.remove(&id);
             }
             self.outlines.push((id, outline));

@@ -21,6 +21,10 @@ pub(in crate::leader::job) struct Keepers {
     chosen: BTreeMap<Contact, Contact>,
     /// What each life has been told.
     told: BTreeMap<(Seat, Epoch), Option<Contact>>,
+    /// The keepers that some had before, until the next has their floors and the log says so.
+    former: BTreeMap<(Seat, Epoch), Contact>,
+    /// The keepers of the lives whose ends are on their way into the log.
+    ending: BTreeMap<(Seat, Epoch), Contact>,
     /// The members' count of changes, when it last looked.
     seen: u64,
     /// When floors were last ordered to rise, and the seats that have yet to say that they have.
@@ -74,13 +78,16 @@ impl Keepers {
             self.told.insert((seat, post.life), keeper);
             if before.get(&(seat, post.life)) != Some(&keeper) {
                 roster.tell(scope.io, seat, Directive::Keeper(keeper));
+                if let Some(&Some(former)) = before.get(&(seat, post.life)) {
+                    self.former.entry((seat, post.life)).or_insert(former);
+                }
             }
         }
     }
 
     /// Once a seat's keeper has a floor, any other copy falls behind what is released. The seat's own word may not
-    /// reach its former keeper.
-    fn drop_former_copies(&self, scope: &mut Scope) {
+    /// reach its former keeper, nor this leader's, so the log tells the next.
+    fn drop_former_copies(&mut self, scope: &mut Scope) {
         let mut kept = BTreeMap::new();
         for (_, member) in scope.members.iter() {
             let keeper = member.contact();
@@ -88,9 +95,30 @@ impl Keepers {
             let wards = member.floors.keys().filter(|id| is_current(scope, id) && is_ward(id));
             kept.extend(wards.map(|&id| (id, keeper)));
         }
+        self.former.retain(|life, _| self.told.contains_key(life));
+        for (id, &keeper) in &kept {
+            if let Some(former) = self.former.remove(&(id.slot.worker, id.life)).filter(|&it| it != keeper) {
+                scope.commit(RunChange::FormerKeeper(id.slot.worker, id.life, former.id));
+            }
+        }
         scope.members.drop_floors(scope.io, |id, holder| {
             holder.zip(kept.get(id)).is_some_and(|(holder, &keeper)| holder != keeper)
         });
+    }
+
+    pub fn note_ending(&mut self, seat: Seat, life: Epoch) {
+        self.ending.extend(self.keeper_of(seat, life).map(|keeper| ((seat, life), keeper)));
+    }
+
+    /// A keeper may have floors of a life that has ended, and not have said so yet. Those of the life before would then lack
+    /// tokens, so it is taken to have them until it denies that.
+    pub fn note_logged(&mut self, scope: &mut Scope, roster: &Roster) {
+        let ended = self.ending.extract_if(.., |&(seat, life), _| life != scope.job.lives.of(seat));
+        for ((seat, life), keeper) in ended.filter(|&((_, life), _)| life > 0) {
+            for &slot in roster.shards_of(seat) {
+                scope.members.expect_floor(keeper, FloorId { run: scope.run, slot, life });
+            }
+        }
     }
 
     /// A move waits for fresh floors.
