@@ -3,6 +3,8 @@
 **The problem.** On the live array a frozen worker put beams 8.7 s behind. A [move](balancing.md) for balance 30 s later restarted all 15,000 processes, and the
 night never caught up. Among 400 machines one is always slow. With [lives](lives.md), one seat can go to a spare instead: `core/src/leader/job/{relieving,stragglers}.rs`.
 
+[Whom to relieve](whom-to-relieve.md) has since replaced the rule for slow machines, its prices, and the restart of unpaced jobs. The rest holds.
+
 ## The rule
 
 A paced or live job that has a spare is never restarted for balance. It takes in newcomers only after 20 s of lateness, since a job that keeps up needs a spare more than a worker.

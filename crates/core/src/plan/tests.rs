@@ -207,7 +207,7 @@ fn a_seat_that_is_planned_alone_has_the_plan_that_it_has_among_all() {
 
 /// The fewest tenths of a second that the full array's corner turn holds, and a correlator's queue. With `owners`, each packer
 /// has a worker of its own, as in a live night.
-fn full_array_depths(pace: Option<f64>, owners: bool, hosts: &[Host]) -> [u64; 2] {
+fn full_array_depths(pace: Option<f64>, owners: bool, hosts: &[Host], machines: u64) -> [u64; 2] {
     const OWNED: [&str; 7] =
         ["antenna", "raw_fork", "gate", "channelizer", "rfi_filter", "weigher", "calibrator"];
     let mut registry = kahn_kinds::registry();
@@ -223,8 +223,10 @@ fn full_array_depths(pace: Option<f64>, owners: bool, hosts: &[Host]) -> [u64; 2
             _ => None,
         };
     }
+    let contact = |id: u64| Contact { id, address: ([10, 0, 0, (id % machines) as u8], 1).into() };
+    let workers = &Vec::from_iter((1..=hosts.len() as u64).map(contact));
     let (layout, plans) =
-        with_planner(&graph, hosts.len() as u64, |planner| Planner { hosts, ..planner }.plan(None).unwrap());
+        with_planner(&graph, 1, |planner| Planner { hosts, workers, ..planner }.plan(None).unwrap());
     for ((plan, reserved), host) in plans.iter().zip(layout.reserved).zip(hosts) {
         let ends = plan.shards.iter().flat_map(|shard| &shard.ends);
         let shares = ends.map(|end| end.footprint.grant(end.share)).sum::<u64>();
@@ -249,7 +251,11 @@ fn the_full_array_gets_the_seconds_that_its_floors_leave() {
     let (many, few) = (hosts(400, 2, 256 << 20, 2 << 30, 8e-9), hosts(32, 1, 0, 3 << 30, 0.4e-9));
     let shapes =
         [(None, false, &many), (Some(1.0), true, &many), (Some(1.0), false, &many), (None, false, &few)];
-    let depths = shapes.map(|(pace, owners, hosts)| full_array_depths(pace, owners, hosts));
+    let depths = shapes.map(|(pace, owners, hosts)| full_array_depths(pace, owners, hosts, 1));
     // A worker of nine paced antennas can keep little more than it must, and one of 37 has no memory to spare.
     assert!(matches!(depths, [[70, 50], [55..=70, 40..=50], [22..30, 5..20], [8..20, 5..20]]), "{depths:?}");
+    // On several machines, an unpaced job too must be able to keep what its queues hold.
+    let spread = full_array_depths(None, false, &many, 200);
+    assert!(matches!(spread, [22..50, 10..40]), "{spread:?}");
+    println!("DEPTHS {spread:?}");
 }
