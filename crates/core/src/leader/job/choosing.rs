@@ -43,7 +43,11 @@ impl Job {
     }
 
     fn relieve(&mut self, scope: &mut Scope, survey: &mut Survey, seat: Seat) {
-        let Some(run) = self.placed().filter(|_| self.may_move(scope, seat)) else { return };
+        let Some(run) =
+            self.placed().filter(|run| run.relief.can_afford_move(survey) && self.may_move(scope, seat))
+        else {
+            return;
+        };
         let leaves_floors = |&host: &Contact| {
             let own = run.roster.seats_of(host).into_iter().filter_map(|own| run.usage.get(&own));
             let both = scope.members.find(host.id).zip(run.usage.get(&seat));

@@ -6,10 +6,8 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-/// A host must be so many times as quick as a slow worker...
-const GAIN: f64 = 1.25;
-/// ...or as one that only has several seats. With less, guests wander from host to host.
-const GAIN_OVER_SHARING: f64 = 1.5;
+/// A host must be so many times as quick as the present worker. With less, guests wander from host to host.
+const GAIN: f64 = 1.5;
 /// Among hosts, the mean worker of its machine counts for this part of a worker's own time, since they share cores.
 const NEIGHBOURS: f64 = 0.5;
 
@@ -66,12 +64,11 @@ impl Market {
             return vec![];
         }
         let (present, is_slow) = (self.strain(from), self.workers[from].is_slow);
-        let gain = if is_slow { GAIN } else { GAIN_OVER_SHARING };
         let offers = self.workers.iter().enumerate().filter_map(|(host, worker)| {
             let (strain, (all, count)) =
                 ((worker.work + work) / worker.speed_as_host, self.machines[self.places[host]]);
             let rank = strain + NEIGHBOURS * (all + work) / count / worker.speed_as_host;
-            (host != from && (is_slow || !worker.is_suspect) && gain * strain < present)
+            (host != from && (is_slow || !worker.is_suspect) && GAIN * strain < present)
                 .then_some((rank, Offer { host, saving: 1.0 - strain / present }))
         });
         let mut offers = Vec::from_iter(offers);
@@ -120,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_quick_busy_worker_is_a_better_host_than_a_slow_spare() {
-        let market = market(&[(0, 0.2, 1), (1, 0.4, 0), (2, 1.0, 1), (3, 0.6, 1), (4, 0.45, 1)]);
+        let market = market(&[(0, 0.2, 1), (1, 0.4, 0), (2, 1.0, 1), (3, 0.7, 1), (4, 0.45, 1)]);
         assert_eq!(hosts(&market, 0), [2, 1, 3]);
         assert!(hosts(&market, 4).is_empty(), "no worker has time for two");
     }

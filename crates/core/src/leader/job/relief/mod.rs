@@ -3,10 +3,13 @@
 //! A seat is due when both of these hold:
 //!
 //! - **Another worker would be quicker.** Its own has under 70% of the usual speed, or several seats, and a host would do its
-//!   work and the seat's in four fifths of the time. Such offers must have added up to what a move costs: for 1.1 s at a
+//!   work and the seat's in two thirds of the time. Such offers must have added up to what a move costs: for 1.1 s at a
 //!   quarter of a spare's speed, and for 1.6 s at half.
 //! - **It holds the job up.** It has a thread that is full. Or its worker is slow, and it is 0.4 s late against like seats, for
 //!   its threads or its network.
+//!
+//! Every seat must hear of each move, so a large run makes only so many: among 400 seats, eight at once and then one a second. The
+//! most strained go first, and none does just after a worker was lost.
 //!
 //! So nothing moves among like machines, behind a slow store, or off a slow machine that keeps up.
 //!
@@ -50,6 +53,9 @@ const PERIOD_PER_PROCESS: Time = 30 * MICROSECOND;
 /// About what a move costs, in seconds.
 const PRICE: f64 = 0.8;
 const MOST_DOUBLINGS: i32 = 4;
+/// How many times a second the seats may be told of a move, all together, and the seconds' worth that may be saved up.
+const TELLINGS: f64 = 400.0;
+const BURST: f64 = 8.0;
 /// A seat that trails its like by so many seconds holds the job up, as does one with a thread that is this busy.
 const LATE: f64 = 0.4;
 const FULL: f64 = 0.9;
@@ -61,6 +67,8 @@ const UNEVEN: Time = 60 * SECOND;
 pub(super) struct Relief {
     looked_at: Time,
     seats: BTreeMap<Seat, Standing>,
+    /// The part of [`BURST`] that recent moves have used.
+    spent: f64,
     memory: Memory,
     uneven_until: Time,
 }
@@ -100,7 +108,11 @@ fn period(placement: &Placement) -> Time {
 impl Relief {
     pub fn note_life(&mut self, now: Time, seat: Seat) {
         self.memory.note_life(now, seat);
-        if let Some((workers, speed)) = self.seats.remove(&seat).and_then(|it| it.slow) {
+        let standing = self.seats.remove(&seat).unwrap_or_default();
+        if standing.tries == 0 {
+            self.spent = BURST;
+        }
+        if let Some((workers, speed)) = standing.slow {
             self.memory.note_slow(now, seat, workers, speed);
         }
     }
@@ -110,8 +122,13 @@ impl Relief {
         now < self.uneven_until
     }
 
+    pub fn can_afford_move(&self, survey: &Survey) -> bool {
+        self.spent + (survey.seats.len() as f64 / TELLINGS).min(BURST) <= BURST
+    }
+
     /// A seat that was due has begun to move.
     pub fn note_move(&mut self, survey: &mut Survey, seat: Seat, host: Contact) {
+        self.spent += survey.seats.len() as f64 / TELLINGS;
         survey.transfer(seat, host);
         let worker = &survey.workers[survey.seats[&seat].0];
         let is_unexplained = worker.speed() < SLOW && worker.given >= SLOW;
@@ -127,6 +144,7 @@ impl Relief {
     pub fn look(&mut self, scope: &Scope, placement: &Placement, run: &Seating) -> Option<Look> {
         let now = scope.io.now;
         let step = (now - std::mem::replace(&mut self.looked_at, now)).min(2 * period(placement));
+        self.spent = (self.spent - step as f64 / SECOND as f64).max(0.0);
         let mut survey = Survey::take(scope, placement, (run.roster, run.glances), &mut self.memory)?;
         run.moving.iter().for_each(|(&seat, &host)| survey.transfer(seat, host));
         let lateness = LazyCell::new(|| (run.inquiry)().and_then(|it| it.present_lateness()));
