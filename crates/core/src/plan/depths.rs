@@ -11,8 +11,8 @@
 //!
 //! The design is explained in `journal/decisions/room-for-late-workers.md`.
 
-use kahn_network::GraphChannel;
-use kahn_network::placement::Slot;
+use kahn_network::placement::{Host, Slot};
+use kahn_network::{Graph, GraphChannel};
 use kahn_protocol::budget::discretionary;
 use kahn_protocol::limits::FLOOR_PERIOD;
 use kahn_protocol::plan::{Beyond, EndPlan, ShardPlan, largest_where};
@@ -28,6 +28,8 @@ const EXCHANGE_SECONDS: f64 = 7.0;
 /// An unpaced job keeps its queues full, which takes memory and makes checkpoints rarer. That pays only among so many
 /// workers that one is often late.
 const FEWEST_UNPACED_WORKERS: usize = 8;
+/// An unpaced job with cores to spare has run at about so many times its declared traffic.
+const LIKELY_PACE: f64 = 2.0;
 /// Loans leave floors one of so many parts of a worker's budget.
 const FLOOR_PARTS: f64 = 4.0;
 /// With no backlog, a token is kept until its reader's next floor, and then until the release has come back.
@@ -36,6 +38,19 @@ const KEPT_SECONDS: f64 = 1.5 * FLOOR_PERIOD as f64 / SECOND as f64;
 /// What deep queues may take on a worker that has `room` after its reservations, and has `given` some of that to queues.
 pub(super) fn allowance(memory: u64, room: u64, given: u64) -> u64 {
     ((discretionary(room) - given) / 4 * 3).min(room.saturating_sub(given + memory / 2))
+}
+
+/// Whether an unpaced job's workers could keep what they send from one floor to the next. If not, floors would only slow
+/// it, and it is better off with the whole depth.
+pub(crate) fn can_keep_unpaced(graph: &Graph, slots: &[Slot], hosts: &[Host]) -> bool {
+    let threads: f64 = hosts.iter().map(|host| f64::from(host.threads)).sum();
+    let pace = LIKELY_PACE.min(threads / graph.processes.iter().map(|process| process.cost).sum::<f64>());
+    let mut left = Vec::from_iter(hosts.iter().map(|host| host.memory as f64 / FLOOR_PARTS));
+    for channel in graph.channels.iter().filter(|channel| !channel.is_traffic_guessed) {
+        let [from, to] = [channel.writer, channel.reader].map(|process| slots[process as usize]);
+        left[from.worker as usize] -= if from == to { 0.0 } else { channel.traffic * pace * KEPT_SECONDS };
+    }
+    left.into_iter().all(|bytes| bytes >= 0.0)
 }
 
 pub(super) struct Depths<'a> {
@@ -54,8 +69,9 @@ impl<'a> Depths<'a> {
             Self { part: 0.0, ..whole }
         } else if is_paced && planner.keeps() {
             Self { part: whole.part_that_can_be_kept(slots, planner.pace().unwrap_or(1.0)), ..whole }
-        } else if planner.job.may_outrun_machines(planner.workers) {
-            // Its pace is not known, but its full queues hold far more than its floors trail by.
+        } else if planner.job.may_outrun_machines(planner.workers)
+            && can_keep_unpaced(planner.graph, slots, planner.hosts)
+        {
             Self { part: whole.part_that_can_be_kept(slots, 0.0), ..whole }
         } else {
             whole

@@ -10,6 +10,7 @@ mod sizing;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::depths::can_keep_unpaced;
 pub(crate) use self::sizing::windows;
 pub use memory::reservations;
 pub(crate) use memory::{grown_states, reservations_if_grown};

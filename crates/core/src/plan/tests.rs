@@ -254,8 +254,8 @@ fn the_full_array_gets_the_seconds_that_its_floors_leave() {
     let depths = shapes.map(|(pace, owners, hosts)| full_array_depths(pace, owners, hosts, 1));
     // A worker of nine paced antennas can keep little more than it must, and one of 37 has no memory to spare.
     assert!(matches!(depths, [[70, 50], [55..=70, 40..=50], [22..30, 5..20], [8..20, 5..20]]), "{depths:?}");
-    // On several machines, an unpaced job too must be able to keep what its queues hold.
-    let spread = full_array_depths(None, false, &many, 200);
-    assert!(matches!(spread, [22..50, 10..40]), "{spread:?}");
-    println!("DEPTHS {spread:?}");
+    // On several machines, an unpaced job is cut too, but only if it could then have floors.
+    let roomy = hosts(400, 2, 256 << 20, 3 << 30, 8e-9);
+    let spread = [&many, &roomy].map(|hosts| full_array_depths(None, false, hosts, 200));
+    assert!(matches!(spread, [[70, 50], [35..70, 20..50]]), "{spread:?}");
 }

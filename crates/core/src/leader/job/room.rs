@@ -11,6 +11,7 @@ use super::roster::Layout;
 use crate::io::Link;
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
+use crate::plan::can_keep_unpaced;
 
 /// By process, without its backlogs.
 fn needs_of_memory(placement: &Placement) -> Vec<u64> {
@@ -110,4 +111,12 @@ pub(super) fn leaves_floors<'a>(host: &Member, guest: &Usage, own: impl Iterator
     let (limit, queued) =
         (host.profile.memory, guest.kinds.values().map(|kind| kind.queued_bytes).sum::<u64>());
     kept <= limit / 2 && floors(guest) + queued + (kept / 2).max(limit / 8) <= host.status.room
+}
+
+/// Whether an unpaced run has the memory to take up floors.
+pub(super) fn could_keep(scope: &Scope, placement: &Placement, layout: &Layout) -> bool {
+    let workers: Option<Chosen> = layout.workers.iter().map(|worker| scope.members.find(worker.id)).collect();
+    workers.is_some_and(|workers| {
+        can_keep_unpaced(placement.graph(), &layout.slots, &placement.hosts(scope, &workers))
+    })
 }

@@ -18,8 +18,6 @@ const DOUBT: Time = 4;
 /// A worker with no seat can show no recovery, unless its host had withheld the time. So it is suspect for this long, and
 /// for twice as long each further time.
 const SLOW_SPELL: Time = 30 * SECOND;
-/// It is taken to recover over this part of that, for the seats of workers that are slow now.
-const RECOVERY: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct Memory {
@@ -77,7 +75,6 @@ impl Memory {
     /// The speed that a worker is taken to have, while it is suspect.
     pub fn suspected_speed(&self, now: Time, worker: WorkerId) -> Option<f64> {
         let &Spell { speed, began, length } = self.spells.get(&worker)?;
-        let part = (now - began) as f64 / length as f64;
-        (part < 1.0).then(|| (speed + (SLOW - speed) * part / RECOVERY).min(SLOW))
+        (now < began + length).then_some(speed)
     }
 }
