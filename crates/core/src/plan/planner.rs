@@ -98,7 +98,11 @@ impl Planner<'_> {
         seats: &[u32],
         windows: &[u64],
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        self.lay_out_for(slots, &self.restored_weights(), self.may_overdraw, Some(seats), windows)
+        let (layout, mut plans) =
+            self.lay_out_for(slots, &self.restored_weights(), self.may_overdraw, Some(seats), windows)?;
+        // The run has floors, even if this move brings all of it onto one machine.
+        plans.iter_mut().flat_map(|plan| &mut plan.shards).for_each(|shard| shard.keeps = true);
+        Ok((layout, plans))
     }
 
     /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that doesn't fit
