@@ -80,6 +80,9 @@ of which at least 1,189 had parts of two lives of a seat, and gave up 1,379, mos
 The drills found three more. An heir that got its legacy, and lost its leader before the order, applied it to the next checkpoint, which then lacked snapshots. A legacy now has its number, and the leader counts the snapshots.
 A drained seat began from the floor of its life before, since that was on a worker that stayed; the latest life now comes first, and its keeper must deny having its floors before older ones count. And a new leader took a former keeper's copy, an old bug which the log now prevents.
 
+A reader that had no marker yet saved tokens beyond it, since a repeated marker can follow those. A restore then called the job not deterministic, and within one thread would have
+repeated the tokens. It showed in 2 of 150 drills with mends. Such a checkpoint is now given up, and the checker looks for it in every one.
+
 **My wrong guess** was that a reader with no checksum agrees on one as it attaches. It does so only once its writer has caught up, and a floor from before
 then failed a sound job as not deterministic. It now states none until then.
 

@@ -19,8 +19,8 @@ pub struct Farewell {
 pub struct Saved {
     /// The process.
     pub process: ProcessId,
-    /// By port: the index from which tokens have yet to be saved, up to a marker that has not come.
-    pub inputs: Vec<Option<u64>>,
+    /// By port: the index from which tokens have yet to be saved, and the marker if that has come.
+    pub inputs: Vec<Option<(u64, Option<u64>)>>,
     /// By port, unless it leads to the store.
     pub outputs: Vec<Option<Marker>>,
     /// For a sink: the bytes that it had written, which the log must have before the checkpoint.

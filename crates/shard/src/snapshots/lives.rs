@@ -56,8 +56,20 @@ impl Snapshots {
 
     /// Whether a process has yet to write again what a reader has had.
     pub(super) fn is_behind(&self, cx: &Context, index: ProcessIndex) -> bool {
-        let is_ahead = |queue| cx.channels.reader_ahead_by(queue) > 0;
+        let is_ahead = |queue| {
+            cx.channels.reader_ahead_by(queue) > 0
+                || self.has_saved_beyond(queue, cx.channels.queue(queue).pushed())
+        };
         self.has_lives && !self.is_frozen && cx.processes[index].outputs().any(is_ahead)
+    }
+
+    /// A restore would take such tokens for the writer's, which then writes them again. Only a marker that is late, or
+    /// from a writer that has gone back, can be before them.
+    pub(super) fn has_saved_beyond(&self, queue: QueueIndex, marker: u64) -> bool {
+        let state = &self.queues[queue];
+        self.has_lives
+            && state.until.is_none()
+            && matches!(state.pending, Pending::Saving { next, .. } if next > marker)
     }
 
     /// Ends this life's part where it is. Returns what the next must know, unless that could not go on with it.
@@ -66,7 +78,7 @@ impl Snapshots {
             return Some(vec![]);
         }
         let input = |queue: QueueIndex| match self.queues[queue].pending {
-            Pending::Saving { next, .. } => Some(next),
+            Pending::Saving { next, .. } => Some((next, self.queues[queue].until)),
             _ => None,
         };
         let output = |queue: QueueIndex| {
@@ -105,7 +117,7 @@ impl Snapshots {
                 .inputs()
                 .chain(process.outputs())
                 .for_each(|queue| self.queues[queue].is_inherited = true);
-            for (queue, next) in
+            for (queue, (next, until)) in
                 process.inputs().zip(&saved.inputs).filter_map(|(it, &next)| Some((it, next?)))
             {
                 if cx.channels.queue(queue).head() > next {
@@ -113,6 +125,10 @@ impl Snapshots {
                 }
                 let consumed_before = cx.channels.queue(queue).consumed_weight();
                 self.queues[queue].pending = Pending::Saving { next, consumed_before };
+                self.queues[queue].until = self.queues[queue].until.or(until);
+                if self.queues[queue].until.is_some_and(|marker| marker < next) {
+                    return self.spoil(cx);
+                }
                 self.processes[index].saving += 1;
                 self.checkpoint.unfinished += 1;
             }
@@ -126,13 +142,16 @@ impl Snapshots {
             }
             process.inputs().for_each(|queue| self.save_tokens(cx, queue));
         }
-        self.finish_one(cx);
+        if self.is_active() {
+            self.finish_one(cx);
+        }
     }
 
     /// A writer's snapshot is at this marker.
     pub(super) fn mark(&mut self, cx: &mut Context, queue: QueueIndex, marker: Marker) {
         self.queues[queue].is_rewound = marker.is_older;
         match cx.channels[queue].far {
+            _ if !self.is_active() => {}
             Far::Nothing => self.take_marker(cx, queue, marker.position),
             Far::Reader(_) => {
                 self.queues[queue].until = Some(marker.position);

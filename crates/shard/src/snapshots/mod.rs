@@ -306,6 +306,9 @@ impl Snapshots {
     }
 
     fn take_marker(&mut self, cx: &mut Context, queue: QueueIndex, position: u64) {
+        if self.has_saved_beyond(queue, position) {
+            return self.spoil(cx);
+        }
         self.queues[queue].until = Some(position);
         self.queues[queue].had_ended = cx.channels.queue(queue).ending().is_some();
         self.save_tokens(cx, queue);

@@ -321,6 +321,9 @@ impl Snapshots {
         for (queue, position) in process.outputs().zip(written) {
             self.mark(cx, queue, Marker { position, is_older: older.is_some(), is_open: true });
         }
+        if !self.is_active() {
+            return;
+        }
         for (queue, position) in process.inputs().zip(read) {
             let end = &channels[queue];
             self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));

@@ -266,7 +266,19 @@ impl Checker<'_> {
                 Piece::Snapshot(Snapshot { ending: None, is_first: true, inputs, outputs, written, state }),
             ));
         }
+        let ends = Vec::from_iter(pieces.iter().filter_map(|(_, piece)| match piece {
+            Piece::Tokens { channel, first, batch } => Some((*channel, first + batch.len())),
+            Piece::Snapshot(_) => None,
+        }));
         let (count, snapshots) = (pieces.len(), self.check_pieces(pieces));
+        for (id, end) in ends {
+            let channel = self.workload.graph.channel(id);
+            let written = snapshots[&channel.writer].outputs[channel.writer_port as usize].position;
+            assert!(
+                end <= written,
+                "a checkpoint has tokens of channel {id} up to {end}, beyond its writer at {written}"
+            );
+        }
         if !is_carried {
             self.check_setting_bounds(&snapshots);
         }

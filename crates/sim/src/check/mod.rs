@@ -22,7 +22,7 @@
 //!
 //! - Right output: every saved byte, each sink's ending and the job's final state are those of the reference executor.
 //! - Nothing saved changes: no object is overwritten; at the end the whole history reads back with no gap or overlap.
-//! - Checkpoints: every committed one has each process and each unread token, with the right bytes for its index, and
+//! - Checkpoints: every committed one has each process and each unread token and none beyond its writer, with the right bytes for its index, and
 //!   is not ahead of the saved output. Nothing that it needs is deleted or trimmed.
 //! - Restores: a run is given exactly the pieces of one run's floors, or those of the durable checkpoint.
 //! - Releases: nothing is released that a usable floor would read, or before another worker holds that floor. With
