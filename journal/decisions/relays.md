@@ -32,9 +32,11 @@ so nobody shakes hands. All who ask share that dial, and a witness that doubts t
 | | a witness must hear it | 4,474 | 708 | not counted | 405 | 456 |
 | | **before and after a direct dial** | 2,822 | 290 | 4 | 10 | 402 |
 | | that, and a silent witness is dropped after 0.3 s | 2,811 | 193 | 3 | 4 | 709 |
+| | **that, but after 1.5 s** | 2,948 | 286 | 2 | 5 | 519 |
 
 My first rule was only that a witness must hear the target. It was wrong: a machine that wakes answers the witness at once, while the lost direct dial waits a second. So relays won, froze in their turn, and were left again.
-A silent witness must be dropped, or a reset firewall leaves a worker with none. It now first gets 1.5 s, for TCP's own resend.
+A silent witness must be dropped, or a firewall that forgets its connections leaves a worker with none. So the handshakes with witnesses remain, at under two a second for each worker.
+The last three rows also have about 700 dials that come with no loss too. They began with the second gatherer, and are not traced.
 Real hosts delay packets and seldom lose them, so the lower rows are a bound.
 
 ### Lag
@@ -51,7 +53,8 @@ Seconds added to the worst beam's lag, in a live night of 28 workers with a tent
 | the direct dial between two words | 0.89 | 1.04 | 0.93 | 0.78 | 0.58 |
 | that, and doubting sooner | 0.62 | 0.54 | 0.97 | 0.58 | 0.59 |
 
-Two workers that lost S3 and etcd added 0.08 s, and the leader 0.62.
+Two workers that lost S3 and etcd added 0.08 s, and the leader 0.62. Freezing the leader's relay then added 0.68, and killing it 0.64; in a tester's run, a frozen relay added 2.0.
+Losing a tenth of the packets to the store drew no relay.
 
 ### The store and etcd
 
@@ -68,4 +71,5 @@ So while half of the allowance is used, records ask to be acknowledged at the ne
 - **The blaming of paths.** I meant to delete it, but relays do not bridge a firewall that refuses, loopback, or a stream that has forgotten bytes. If one worker is behind such a fault, only the count of broken paths keeps the leader from replacing each of its peers in turn.
 - **`DIAL_TIMEOUT` and its loop.** A stream has no identity until its first connection has opened, and I had no measurement to shorten the minute by.
 - A worker that starts with no path to the leader knows no witness, and one with none to the store lacks the key. A server that answers dials and loses large packets is not relayed.
+- Only a direct refusal proves death. So a worker whose relayed peer exits waits for a timeout: a drain beside silent pairs stood a night still for 3.6 s.
 - What streams cost in CPU is still not traced.
