@@ -25,3 +25,6 @@ three of them to one listener and three to another. Those two were full 3 s late
 **Tried, and left out.** A stand-in copies the past at twice the pace of the sky, which uses up the margin that the deadline counts on. So a listener was made to copy no history once only that margin was left.
 With four runs on two shared cores, the script then failed in 14 of 32 runs, against 15 of 32 without it, and mostly lost thousands of frames. That shows no clear gain, and probably has another cause.
 With two cores for each run, both builds passed 16 of 16.
+
+**Since [holders settle](../../decisions/holders-settle.md),** it is no better. With four runs on two shared cores it failed in 3 of 6, against 1 of 6 for 68b224c4 beside them. With two cores to itself it passed 3 of 3.
+In one log, a listener took three of the spare's antennas, and was full 6 s later. Its disk then holds 25 s, and the margin is a third of that, in which the job must catch up and take two checkpoints. Stand-ins are now shuffled, where their list was only rotated.
