@@ -80,8 +80,9 @@ def lag_figures(lags: list[float]) -> str:
 
 
 def restarts(events: list[Json]) -> str:
-    counts = Counter(is_life(event) for event in events if event["event"] in ("recovery", "move"))
-    return f"lives {counts[True]}, whole restarts {counts[False]}"
+    made = [event for event in events if event.get("code") != "copy_dropped"]
+    counts = Counter(is_life(event) for event in made if event["event"] in ("recovery", "move"))
+    return f"lives {counts[True]}, whole restarts {counts[False]}, copies dropped {len(events) - len(made)}"
 
 
 def is_life(event: Json) -> bool:
