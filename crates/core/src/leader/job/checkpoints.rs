@@ -112,6 +112,8 @@ pub(super) struct Checkpoints {
     is_behind: bool,
     /// Since then, some seat has had a new life, whose markers wait behind kept tokens.
     has_new_life: bool,
+    /// A seat has moved since the last was ordered. Slow seats make checkpoints rare, so if that was long ago the next is quick.
+    has_moved: bool,
     refusal: Option<Refusal>,
 }
 
@@ -149,6 +151,7 @@ impl Checkpoints {
             was_spoiled: false,
             is_behind: false,
             has_new_life: false,
+            has_moved: false,
             refusal: None,
         }
     }
@@ -257,13 +260,14 @@ impl Checkpoints {
             State::Resting(due)
                 if now >= due && (self.urged_at.is_some() || now >= self.began + least_period(jobs)) =>
             {
+                let is_late = std::mem::take(&mut self.has_moved) && now >= self.began + LONGEST_PUT_OFF;
                 (self.number, self.began) = (self.number + 1, now);
                 let order = Some(Directive::Checkpoint {
                     number: self.number,
                     committed: self.committed,
                     spread: spread(backlogs),
                     // Runs or lives that are shorter than the wait for cheap states would never free their input.
-                    is_overdue: (job.has_missed_checkpoint || self.is_overdue)
+                    is_overdue: (job.has_missed_checkpoint || self.is_overdue || is_late)
                         && !job.submission.live_sources.is_empty(),
                 });
                 let heirs = vacant.map(|seat| (seat, vec![])).collect();
@@ -287,7 +291,7 @@ impl Checkpoints {
 
     /// A life leaves its seat, and will hand in what it has.
     pub fn retire(&mut self, now: Time, life @ (seat, _): (Seat, Epoch)) {
-        self.has_new_life = true;
+        (self.has_new_life, self.has_moved) = (true, true);
         let State::Gathering(open) = &mut self.state else { return };
         open.moved_at = Some(now);
         if let std::collections::btree_map::Entry::Vacant(heir) = open.heirs.entry(seat) {
