@@ -69,10 +69,15 @@ impl Job {
         &BTreeSet::from_iter(unmarked.map(|(&id, _)| id)) - &self.sink_numbers.values().copied().collect()
     }
 
+    /// The sinks of the present graph, by process. After a mend those are not the keys of [`Job::sinks`].
+    pub fn sinks_by_process(&self) -> impl Iterator<Item = (ProcessId, &Sink)> {
+        let plain = self.sinks.keys().filter(|_| self.sink_numbers.is_empty());
+        plain.chain(self.sink_numbers.keys()).map(|&process| (process, self.sink(process)))
+    }
+
     /// The processes that are sinks and have not ended.
     pub fn running_sinks(&self) -> impl Iterator<Item = ProcessId> {
-        let plain = self.sinks.keys().filter(|_| self.sink_numbers.is_empty());
-        plain.chain(self.sink_numbers.keys()).copied().filter(|&process| self.sink(process).ending.is_none())
+        self.sinks_by_process().filter(|(_, sink)| sink.ending.is_none()).map(|(process, _)| process)
     }
 
     /// The index of a live source's first token in one of its channels. That counts the `initial` tokens with which the

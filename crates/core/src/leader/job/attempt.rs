@@ -20,7 +20,7 @@ pub(super) struct Basis(Bytes);
 impl Basis {
     /// For the plans of the processes that `is_meant` picks.
     pub fn new(job: &Job, floors: &[Whole], is_meant: impl Fn(ProcessId) -> bool) -> Self {
-        let sinks = Vec::from_iter(job.sinks.iter().filter(|(sink, _)| is_meant(**sink)));
+        let sinks = Vec::from_iter(job.sinks_by_process().filter(|(sink, _)| is_meant(*sink)));
         let floors = Vec::from_iter(floors.iter().flat_map(Whole::heights));
         let wishes = (job.options, job.most_workers, job.most_memory, job.may_follow_clock());
         Self(ledger::encode(&(wishes, &job.settings, &job.checkpoint, sinks, floors)))

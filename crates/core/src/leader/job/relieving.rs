@@ -35,12 +35,12 @@ impl Job {
     /// A worker has been silent for a moment. A needless life costs less than waiting until it is surely lost.
     pub fn doubt_worker(&mut self, scope: &mut Scope, worker: Contact) {
         // To what a user's sink writes, it would be a crash and a second writer.
-        let writes_outside = |process| scope.job.sinks.get(&process).is_some_and(|sink| sink.writes_outside);
         let Some(run) = self.placed() else { return };
-        let is_free = |&seat: &Seat| {
-            self.relief(scope, seat).is_some()
-                && !run.roster.processes_of(seat).into_iter().any(writes_outside)
+        let writes_outside = |seat| {
+            let mut sinks = scope.job.sinks_by_process();
+            sinks.any(|(process, sink)| sink.writes_outside && run.roster.index_of(process) as Seat == seat)
         };
+        let is_free = |&seat: &Seat| self.relief(scope, seat).is_some() && !writes_outside(seat);
         // One at a time, since the next may then have nowhere to go.
         if let Some(seat) = run.roster.seats_of(worker).into_iter().find(is_free) {
             self.replace_seats(scope, &[seat], Interruption::Lost(vec![(worker, Loss::Silent)]));

@@ -476,8 +476,8 @@ impl Run {
         let is_awaited = self.seats.note_ready(scope, &mut self.roster, seat);
         if scope.job.lives.since(seat) > scope.job.lives.of(seat) {
             let sinks =
-                scope.job.sinks.iter().filter(|(sink, _)| self.roster.index_of(**sink) as Seat == seat);
-            let saved = sinks.map(|(&sink, saved)| (sink, saved.position)).collect();
+                scope.job.sinks_by_process().filter(|(sink, _)| self.roster.index_of(*sink) as Seat == seat);
+            let saved = sinks.map(|(sink, saved)| (sink, saved.position)).collect();
             self.roster.tell(scope.io, seat, Directive::TakeOver(saved));
         }
         if !Planted::LastingHold.is_on() {

@@ -87,8 +87,8 @@ enum Stage {
 
 /// Counts what a plan would have to know of: the changes of settings, and the seat's sinks that have ended.
 fn course(job: &ledger::Job, roster: &Roster, seat: Seat) -> [usize; 2] {
-    let ended = job.sinks.iter().filter(|(_, sink)| sink.ending.is_some());
-    [job.settings.len(), ended.filter(|(sink, _)| roster.index_of(**sink) as Seat == seat).count()]
+    let ended = job.sinks_by_process().filter(|(_, sink)| sink.ending.is_some());
+    [job.settings.len(), ended.filter(|(sink, _)| roster.index_of(*sink) as Seat == seat).count()]
 }
 
 impl Copies {
