@@ -64,11 +64,6 @@ impl Agenda {
         }
     }
 
-    /// Whether any process may be waiting for a turn.
-    pub fn has_turns(&self) -> bool {
-        !self.next.is_empty() || !self.later.is_empty()
-    }
-
     pub fn may_wait(&self, process: ProcessIndex) -> bool {
         self.listed[process].may_wait
     }

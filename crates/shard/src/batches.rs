@@ -8,6 +8,7 @@
 use kahn_protocol::time::{MILLISECOND, Time};
 
 use crate::Shard;
+use crate::alarms::Alarm;
 use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::Wait;
@@ -19,21 +20,22 @@ pub(crate) const BATCH_TIME: Time = 2 * MILLISECOND;
 pub(crate) const BATCH_BYTES: u32 = 1 << 20;
 /// A queue that is full with fewer tokens widens. With more, a stop would wait longer for any slow stage after it.
 const ENOUGH_TOKENS: u64 = 64;
-/// How long a failure waits while other processes take what came before it.
-const LONGEST_RESPITE: Time = 250 * MILLISECOND;
+/// A failure waits so long for what came before it to be read and saved.
+const RESPITE: Time = 250 * MILLISECOND;
 /// How far upstream it looks for a process that has more to give.
 const MOST_HOPS: usize = 8;
 
 impl Shard {
     /// Lets a quick process go first that has more for this one, for up to half a batch's time. If its next firing is known to fail,
-    /// all others go first, as its readers would have after each single firing. Returns whether it has given way.
+    /// it rests first, since its readers would have kept up with single firings. Returns whether it has given way.
     #[cold]
     pub(crate) fn gives_way(&mut self, index: ProcessIndex) -> bool {
         let since = self.processes[index].giving_way_since.unwrap_or(self.now);
         self.processes.set_giving_way(index, Some(since));
         let process = &self.processes[index];
-        if process.ports.is_failing && self.now < since + LONGEST_RESPITE && self.agenda.has_turns() {
-            self.agenda.add_later(index);
+        if process.ports.is_failing && self.now < since + RESPITE {
+            self.block(index, Wait::Timer);
+            self.alarms.set(since + RESPITE, Alarm::Due(index));
         } else if self.now < since + BATCH_TIME / 2
             && let Some(supplier) = process.inputs().find_map(|queue| self.supplier(queue))
         {
