@@ -30,8 +30,21 @@ A feeder that cannot reach the leader goes by the last checkpoint instead.
 A hold is not one of the journal's troubles, since those show the job as `paused`, and this job is running. The feeder says so itself after 5 s.
 Antennas and captures do not pass through this code.
 
+## Many feeders
+
+Twenty-four feeders of one job filled the store within a second. So the rule now counts all of a job's sources, and their steps together are an eighth of what is free.
+A source may still keep its even share whatever the others do, so a trickle is not held for another's backlog. Only one that has passed its share looks at the others' journals.
+
+| part of a store of 100 MiB that stays free, in the model | 2 feeders | 8 | 24 | 100 |
+| --- | --- | --- | --- | --- |
+| at once | 1/3 | 1/3 | 1/3 | 1/3 |
+| one after another | 1/6 | 1/15 | 1/20 | 1/30 |
+
+I first counted each other source only up to one's own size. That leaves a third if all begin together, but ever less as they come in turn: on two busy cores, 24 left under a fifth in 13 of 20 runs.
+
 ## What is left
 
+- The feeders of many jobs do not count each other.
 - A bucket does not tell its free space, so it can still be filled. Ballast in proportion to the backlog would give room back at the first refusal, but costs a second write of that part.
 - One producer that writes two sources by turns, and is held in one while the job waits for the other, waits until there is space.
 - The simulator imitates the journal and has no feeder, so the rule has a model in its unit tests, and a script on a real tmpfs.

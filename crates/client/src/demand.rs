@@ -23,15 +23,17 @@ pub struct JobDemand<'a> {
     name: &'a str,
     source: &'a str,
     is_lockstep: bool,
+    sources: u64,
     ask_leader: AskLeader,
 }
 
 impl<'a> JobDemand<'a> {
     /// Does no I/O.
     pub fn new(client: &Client, journal: &'a Journal, name: &'a str, source: &'a str) -> Result<Self> {
-        let is_lockstep = client.job(name)?.submission.lockstep;
+        let submission = &client.job(name)?.submission;
+        let (is_lockstep, sources) = (submission.lockstep, submission.live_sources.len() as u64);
         let ask_leader: AskLeader = |_, _, _, _| Box::pin(async { None });
-        Ok(Self { client: client.clone().into(), journal, name, source, is_lockstep, ask_leader })
+        Ok(Self { client: client.clone().into(), journal, name, source, is_lockstep, sources, ask_leader })
     }
 
     /// Has it ask the leader whether the job waits for input. The log tells that later, and not behind a join.
@@ -124,5 +126,9 @@ impl Demand for JobDemand<'_> {
 
     async fn is_waiting(&self, end: u64) -> bool {
         self.has_read(end).await.unwrap_or(false)
+    }
+
+    fn sources(&self) -> u64 {
+        self.sources
     }
 }

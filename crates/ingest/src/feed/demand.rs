@@ -19,6 +19,11 @@ pub trait Demand {
 
     /// Whether there is no use in waiting for it to read more of the stream, which is durable up to `end`.
     fn is_waiting(&self, end: u64) -> impl Future<Output = bool> + Send;
+
+    /// How many live sources it has.
+    fn sources(&self) -> u64 {
+        1
+    }
 }
 
 /// The job will not read the stream from this offset on.

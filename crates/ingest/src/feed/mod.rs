@@ -103,7 +103,8 @@ impl Feed {
                 }
                 let mut end = offset + unsent.len() as u64;
                 if end > progress().durable.max(offset) {
-                    end = end.min(Box::pin(room.beyond(offset, &writer.lane, seat.source, demand)).await?);
+                    let place = (&*writer.lane, seat.source);
+                    end = end.min(Box::pin(room.beyond(offset, (journal, folder), place, demand)).await?);
                 }
                 let bytes = unsent.split_to((end - offset) as usize);
                 let is_last = has_ended && unsent.is_empty();
