@@ -110,7 +110,7 @@ def works(cluster: kahn.Cluster, folder: Path, seed: int) -> Iterator[Work]:
 
 def figure(values: list[float], worst: Callable[[list[float]], float] = max) -> str:
     middle, last = (float(f"{it:.3g}") for it in (statistics.median(values), worst(values)))
-    return f"{middle:,g} ({last:,g})"
+    return f"{middle:,.9g} ({last:,.9g})"
 
 
 def against_peer(python: str, seed: int, only: str) -> None:

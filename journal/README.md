@@ -115,6 +115,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [`replace = true`](decisions/replace-pins-its-file.md): it deletes only the file that the submitter saw.
 - [The Python package](decisions/python.md): it drives the binary, with no native extension.
 - [Stages in Python](decisions/python-stages.md): they run in one child for each job and thread.
+- [Python in batches](decisions/python-batches.md): one exchange does all the firings that are ready.
 - [Python reaches out](decisions/python-reaches-out.md): stages grow, have settings and write to other systems by the means that Rust's have.
 - [Python restores](decisions/python-restores-share-or-fail.md): what was shared is shared again, or the job fails and names it.
 - [Arrays outside a Python state](decisions/python-arrays-are-tried-on-real-tokens.md): tried only on the tokens that follow a save.

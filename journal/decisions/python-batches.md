@@ -24,3 +24,24 @@ and says how many it took. Only those leave their queues. So the detector, `stop
 
 A stage that keeps a token is found after its batch, since no token of a batch overwrites another. Each still begins on a multiple of 64 bytes.
 The five firings that are tried twice are batches of one.
+
+## What each part gains
+
+All was timed on two cores of a machine with a load of 80 to 300, so like runs differ by up to a half. [The manual](../../docs/performance.md#python-stages-and-other-interfaces) has the final figures.
+
+| step | what it changed |
+| --- | --- |
+| batches alone | 8 B went from 76 µs to about 3. Tokens of 48 KiB came two to a batch, and took 119 µs |
+| a quick writer goes first, for up to 1 ms; a full queue of under 64 tokens widens, up to 1 MiB | 48 KiB came 17 to a batch, and took 35 to 50 µs. The last release took 59 to 115 |
+| like tokens are the rows of one array | making one takes 0.06 µs, and 0.25 by itself |
+| a number is packed without NumPy | not timed alone |
+| the table of ports is remembered, and a plain stage skips the choice of inputs | a batch of one went from 14 to 7.8 µs in Python |
+
+Queues widen by tokens and not to a fixed size, since 512 KiB of short lines before a slow stage would hold a `stop` up for minutes.
+
+## What it costs, and what is left
+
+- **A token that comes alone takes longer:** a loop with one token took 47 µs a lap on one core, against 36, and 80 to 90 on two, against 45 to 68. Python's part is 7.8 µs when its code is in the cache, against 4.4. That is lost in the 59 ms from `feed` to saved output, but not in a tight loop.
+- **A quick stage outruns the saving of its output.** When it raised, the last few thousand outputs were not saved, where single firings had left none. Letting the thread's other processes go first did not mend that. The failure now waits 250 ms. A crash still loses its own batch's outputs, until a mend.
+- **Long tokens gain nothing.** A token is copied three times, and crosses between cores twice. At 512 KiB the worker's two copies took 270 µs of a profile on two cores, and the whole firing 130 to 220 µs on one. Only queues in shared memory would spare them.
+- **Bytewax is three times as fast on a bare addition.** About 1 µs of ours is the loop, the clock and `write`, in Python. Only a native extension would take that away, and [the package has none](python.md).

@@ -7,3 +7,5 @@
 | the searches for six other planted bugs | They start at the seeds that now catch them | Only to save time |
 | `note_lost_drafts` | A mended version counts as left on a disk if its draft is | It is a new kind of entry |
 | `deliver` | A request is given up if a limited link has dropped some of it and its caller has gone | No earlier test limits a link |
+
+**A second model's verdict,** from the diff: as strict. The drill for a tail fails with its bug and passes without, as the search did. The expected failure's new seed is still stuck. The two changes to the simulator apply only to mended entries and to limited links, which no earlier test has.
