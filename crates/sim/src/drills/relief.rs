@@ -5,7 +5,7 @@ use kahn_protocol::time::{SECOND, Time};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::holdups::{corner_turn, seconds};
-use super::lives::attempt;
+use super::lives::{attempt, repeat};
 use super::{after, scenario, seeds};
 use crate::faults::{Fault, Trap};
 use crate::scenario::{AMPLE_MEMORY, Scenario};
@@ -84,4 +84,11 @@ fn an_unpaced_job_meets_faults_and_changes_as_it_takes_up_floors() {
     let passed = |seed| attempt(drill, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
     let tally = seeds(96).into_par_iter().map(passed).reduce(Tally::default, Tally::merge);
     assert!(tally.count("lives") > 0 && tally.count("restores of floors") > 0, "{tally}");
+}
+
+/// A new run on one machine would keep no sums, but a copy must.
+#[test]
+fn an_unpaced_job_moves_onto_one_machine() {
+    let (_, tally) = repeat(|_| balanced(2, 0, false, &[after(6, Fault::SlowMachine, 100)]));
+    assert!(tally.count("lives as guests") > 0 && tally.count("restarts") == 0, "{tally}");
 }

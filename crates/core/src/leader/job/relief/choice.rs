@@ -29,7 +29,7 @@ pub(super) struct Worker {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Offer {
     pub host: usize,
-    /// The part of the seat's time that it would save.
+    /// The part of the seat's time that it would save, beyond what [`GAIN`] asks.
     pub saving: f64,
 }
 
@@ -69,7 +69,7 @@ impl Market {
                 ((worker.work + work) / worker.speed_as_host, self.machines[self.places[host]]);
             let rank = strain + NEIGHBOURS * (all + work) / count / worker.speed_as_host;
             (host != from && (is_slow || !worker.is_suspect) && GAIN * strain < present)
-                .then_some((rank, Offer { host, saving: 1.0 - strain / present }))
+                .then_some((rank, Offer { host, saving: 1.0 - GAIN * strain / present }))
         });
         let mut offers = Vec::from_iter(offers);
         offers.sort_by(|one, other| one.0.total_cmp(&other.0));

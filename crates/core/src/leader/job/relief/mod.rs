@@ -1,12 +1,11 @@
 //! Choosing the seats that should leave their workers, and the hosts that should take them.
 //!
-//! A seat is due when both of these hold:
+//! A seat is due once both of these have held for long enough to pay for a move: 1 s at a quarter of a spare's speed, 2.4 s at
+//! half, or 6 s at 60%.
 //!
 //! - **Another worker would be quicker.** Its own has under 70% of the usual speed, or several seats, and a host would do its
-//!   work and the seat's in two thirds of the time. Such offers must have added up to what a move costs: for 1.1 s at a
-//!   quarter of a spare's speed, and for 1.6 s at half.
-//! - **It holds the job up.** It has a thread that is full. Or its worker is slow, and it is 0.4 s late against like seats, for
-//!   its threads or its network.
+//!   work and the seat's in two thirds of the time.
+//! - **It holds the job up.** It has a thread that is full, or it is a second late against like seats, for its threads or its network.
 //!
 //! Every seat must hear of each move, so a large run makes only so many: among 400 seats, eight at once and then one a second. The
 //! most strained go first, and none does just after a worker was lost.
@@ -14,7 +13,7 @@
 //! So nothing moves among like machines, behind a slow store, or off a slow machine that keeps up.
 //!
 //! A worker's speed is the lesser of two: what its host does not withhold, and what its seats show. All of that comes with
-//! heartbeats, so a look waits for nobody. It asks who is late only if some offers have added up.
+//! heartbeats, so a look waits for nobody. It asks who is late only if some seat has an offer.
 //!
 //! | part | job |
 //! | --- | --- |
@@ -51,13 +50,15 @@ use crate::leader::scope::Scope;
 const LEAST_PERIOD: Time = SECOND / 4;
 const PERIOD_PER_PROCESS: Time = 30 * MICROSECOND;
 /// About what a move costs, in seconds.
-const PRICE: f64 = 0.8;
+const PRICE: f64 = 0.6;
+/// What was saved fades at this rate while there is no need or no offer.
+const FADING: f64 = 0.3;
 const MOST_DOUBLINGS: i32 = 4;
 /// How many times a second the seats may be told of a move, all together, and the seconds' worth that may be saved up.
 const TELLINGS: f64 = 400.0;
 const BURST: f64 = 8.0;
 /// A seat that trails its like by so many seconds holds the job up, as does one with a thread that is this busy.
-const LATE: f64 = 0.4;
+const LATE: f64 = 1.0;
 const FULL: f64 = 0.9;
 /// Machines count as uneven for this long after one was slow.
 const UNEVEN: Time = 60 * SECOND;
@@ -76,7 +77,7 @@ pub(super) struct Relief {
 /// That of a seat's present life.
 #[derive(Default)]
 struct Standing {
-    /// The seconds that its offers would have saved, since it last had none.
+    /// The seconds that its offers would have saved while it held the job up.
     saved: f64,
     /// How many moves it has begun. Each has come to nothing, and doubles the price of the next.
     tries: i32,
@@ -99,6 +100,10 @@ pub(super) struct Look {
     /// Whether a seat has an offer because its machine's host withholds much, so that it is likely to become due.
     pub is_looming: bool,
     pub survey: Survey,
+}
+
+fn price(tries: i32) -> f64 {
+    PRICE * 2f64.powi(tries)
 }
 
 fn period(placement: &Placement) -> Time {
@@ -156,19 +161,17 @@ impl Relief {
         for (&seat, &(at, work)) in &survey.seats {
             let (worker, Standing { saved, tries, .. }) =
                 (&survey.workers[at], self.seats.entry(seat).or_default());
-            let is_slow = worker.speed() < SLOW;
-            if is_slow {
+            if worker.speed() < SLOW {
                 self.uneven_until = now + UNEVEN;
             }
             let offers = survey.market.offers(at, work);
             let offer = offers.first().filter(|_| !run.moving.contains_key(&seat));
-            *saved = offer.map_or(0.0, |offer| *saved + offer.saving * step as f64 / SECOND as f64);
             is_looming |= offer.is_some() && worker.given < SLOW;
+            let saving =
+                offer.filter(|_| worker.busy >= FULL || is_late(seat)).map_or(-FADING, |it| it.saving);
+            *saved = (*saved + saving * step as f64 / SECOND as f64).clamp(0.0, price(*tries));
             let may_give = !worker.is_settling || worker.given < SLOW;
-            if *saved >= PRICE * 2f64.powi(*tries)
-                && may_give
-                && (worker.busy >= FULL || is_slow && is_late(seat))
-            {
+            if saving > 0.0 && *saved >= price(*tries) && may_give {
                 due.push((survey.market.strain(at), seat));
             }
         }
