@@ -61,6 +61,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
 - [What a life waited for on real workers](decisions/lives-on-real-workers.md): readers, holders and gatherers.
 - [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
+- [Whom to relieve](decisions/whom-to-relieve.md): late seats go to quick hosts, a few a second, and unpaced jobs wake their floors for that.
 - [Guests](decisions/guests.md): a worker holds several seats, many move at once, and a checkpoint has snapshots of both lives.
 - [A copy of a late seat](decisions/a-copy-of-a-late-seat.md): a design, not built. A life that is not in the log only reads.
 - [Spares after a new leader](decisions/spares-after-a-new-leader.md): the log keeps who has lost a seat, and they are chosen last.
