@@ -63,7 +63,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
 - [Whom to relieve](decisions/whom-to-relieve.md): late seats go to quick hosts, a few a second, and unpaced jobs wake their floors for that.
 - [Guests](decisions/guests.md): a worker holds several seats, many move at once, and a checkpoint has snapshots of both lives.
-- [A copy of a late seat](decisions/a-copy-of-a-late-seat.md): a design, not built. A life that is not in the log only reads.
+- [A copy of a late seat](decisions/a-copy-of-a-late-seat.md): it takes over once it is level. A life that is not in the log only reads.
 - [Spares after a new leader](decisions/spares-after-a-new-leader.md): the log keeps who has lost a seat, and they are chosen last.
 - [Sinks that fail alone](decisions/sinks-that-fail-alone.md): after its first error, a sink's tokens leave their queue only once it has synced them.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.

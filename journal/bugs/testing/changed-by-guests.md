@@ -7,3 +7,6 @@
 | "the store holds the job up in silence" | A new life forgets the ignored request, as a fault does. The next one is noted again | The request may be that of the life that ends, and its successor may reach the store |
 | `known::a_new_leader_begins_no_life_from_a_former_keepers_copy`, which had to fail | It is now the second half of `no_life_begins_from_a_former_keepers_copy`, and must pass | The log names a former keeper, so a new leader drops its copy |
 | `relief::an_unpaced_job_meets_faults_and_changes_as_it_takes_up_floors` | 96 seeds, the first 24 among them | It must reach a restore of floors, which none of 24 did once the schedule had shifted. No seed broke a promise |
+
+**A second reader's verdict,** from this table and the lines that the simulator's checks lost. The fourth and fifth are stricter than before.
+The first three are narrower, each only for a life that is being replaced, and none touches the comparison of bytes. After the first, no planted rule shows that a replaced life's other news is ignored.
