@@ -14,7 +14,7 @@ A seat moves when a host would be 1.5 times as quick, and the seat is full or a 
 | question | tried | kept |
 | --- | --- | --- |
 | whom | lateness alone, on paper. A correlator is 3 to 5 s late by design, and two workers have no like | lateness or a full thread, but only with an offer from a quicker host |
-| a worker's speed | the time in firings. Under a CPU limit, where firings are a tenth of the work, a third of the speed read as 2 to 8% | the lesser of what its host gives, and of work for each busy second against like stages. That still reads too low there |
+| a worker's speed | the time in firings. Under a CPU limit, a third of the speed read as 2 to 8% | the lesser of what its host gives, and of work for each busy second against like stages. That still reads too low there |
 | a seat's weight | one for each, as in [the design](a-copy-of-a-late-seat.md) | its measured work at the pace of its like, so that light seats make hosts |
 | the gain | 1.25 times, with all of the saving counted. Seats at 55 to 69% then moved in every real run's first seconds | 1.5 times, and only what is saved beyond that |
 | a worker that was left | taken to recover within 7 to 15 s. In a drill seats went back to machines at a tenth of the speed, and it took 58 s for 31 | suspect for 30 s, and twice as long each further time, unless withheld time explains it |
