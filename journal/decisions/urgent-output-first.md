@@ -37,7 +37,7 @@ That load has one sink on a worker and no dumps, so it does not show what the la
 | before | 22 s | |
 | repeats at keys that answer | 6.6 s; 14.9 s | a follower's read of an object on the frozen server |
 | followers ask gatherers | 13.3 s | the same, probably since that gatherer had just been replaced. Looks at a mark cost 2 s, twice |
-| those two mended | 1.2 s | |
+| those two mended | 1.2, 1.2, 1.7, 3.3 and 11.7 s | in the last, a follower's read again, probably of an object that a worker had put without its gatherers |
 
 Nearly every repeat is answered 10 to 20 ms after it is begun.
 

@@ -377,8 +377,8 @@ pub enum Question {
     },
     /// Which workers are leaving.
     Going,
-    /// Which workers may have gathered recent output.
-    Gatherers,
+    /// Which workers may have just put the object with this name.
+    Gatherers(String),
 }
 
 /// The answer to a [`Question`].

@@ -78,7 +78,10 @@ pub async fn recent_output(
     object: String,
     range: Range<u64>,
 ) -> Option<Bytes> {
-    let Ok(Answer::Gatherers(gatherers)) = ask(store, leader, Question::Gatherers).await else { return None };
+    let Ok(Answer::Gatherers(gatherers)) = ask(store, leader, Question::Gatherers(object.clone())).await
+    else {
+        return None;
+    };
     fetch_recent(store.credentials(), gatherers, object, range).await
 }
 

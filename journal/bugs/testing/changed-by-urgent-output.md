@@ -9,6 +9,7 @@
 | `puts_that_are_stuck_give_up_their_turns` | None but a name: a gatherer still begins with four turns | The fewest are now two |
 | `a_slow_or_missing_key_hides_no_quick_one` | The quick key is found after 260 ms, not 270 | The other keys are asked together |
 | `a_locked_mark_is_awaited_only_until_a_newer_one_shows` | The locked look ends at the first question to etcd that shows a newer mark, after 5.5 s and not 6. A slow look is still awaited | The caller then looks at that mark |
+| `outages::a_checkpoints_put_hangs` | The job is no longer paused. `no_checkpoint` must name the put throughout, a stall must too, and output must go on being saved | A failing checkpoint stopped all output, and no longer does |
 
 A tester (a model) who did not write them read the changes. None is weaker, and the bound on turns is stricter. The first script has no bound on tries that do not count, so it would run into its time limit if the job's other worker never gathered.
 

@@ -21,7 +21,7 @@ impl Leader {
             Question::Going => Ok(Answer::Going(
                 self.members.iter().map(|(_, it)| (it.contact().address, it.is_going(io.now))).collect(),
             )),
-            Question::Gatherers => Ok(Answer::Gatherers(self.gathering.recent())),
+            Question::Gatherers(object) => Ok(Answer::Gatherers(self.gathering.makers_of(&object))),
             Question::Why { job, process } => {
                 match self
                     .jobs

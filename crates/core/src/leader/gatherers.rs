@@ -6,10 +6,10 @@
 //! The design is explained in `journal/decisions/urgent-output-first.md`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use kahn_protocol::control::Gatherers;
-use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::ledger::{SavedObject, WorkerId};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -33,6 +33,8 @@ pub(super) struct Gathering {
     slow_at: BTreeMap<WorkerId, Time>,
     /// When each was last among the chosen.
     chosen_at: BTreeMap<Contact, Time>,
+    /// The newest objects, each with the worker whose output begins it.
+    outputs: VecDeque<(Time, String, Contact)>,
 }
 
 impl Gathering {
@@ -85,9 +87,16 @@ impl Gathering {
         Some(Gatherers { first, second: (second != first).then_some(second) })
     }
 
-    /// Those that may still have output that they have put.
-    pub fn recent(&self) -> Vec<Contact> {
-        self.chosen_at.keys().copied().collect()
+    /// A worker that has done without its gatherers has put such an object itself.
+    pub fn note_output(&mut self, now: Time, worker: Contact, output: &SavedObject) {
+        while self.outputs.pop_front_if(|(at, ..)| now >= *at + RECENT_OUTPUT).is_some() {}
+        self.outputs.extend((output.start == 0).then(|| (now, output.object.clone(), worker)));
+    }
+
+    /// Those that may have put this object, and still have its bytes.
+    pub fn makers_of(&self, object: &str) -> Vec<Contact> {
+        let own = self.outputs.iter().filter(|(_, name, _)| name == object).map(|(.., worker)| worker);
+        self.chosen_at.keys().chain(own).copied().collect()
     }
 
     /// Whether it has workers of its own.

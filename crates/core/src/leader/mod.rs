@@ -214,6 +214,8 @@ impl Leader {
             Control::News(run, number, news) if is_member => {
                 if let News::Output(Some(output), _) = &news {
                     self.output_gap.note_output(io.now, link, output.start);
+                    let worker = self.members.get(link).expect("it is a member").contact();
+                    self.gathering.note_output(io.now, worker, output);
                 }
                 self.with_run(io, run, |job, scope| job.take_news(scope, link, number, news));
             }

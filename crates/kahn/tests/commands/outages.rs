@@ -50,7 +50,7 @@ impl Night {
     }
 
     fn ride_out(self, rule: Rule, words: &[&str]) {
-        let Self { worker: _worker, feeder, feeding: (going, feeding), gate, scene } = self;
+        let Self { gate, scene, .. } = &self;
         gate.set(Some(rule));
         let is_explained = || {
             let status = scene.status("night");
@@ -73,6 +73,11 @@ impl Night {
                 "{stalls:?}"
             );
         }
+        self.end_outage();
+    }
+
+    fn end_outage(self) {
+        let Self { worker: _worker, feeder, feeding: (going, feeding), gate, scene } = self;
         gate.set(None);
         await_running(&scene);
         drop(going);
@@ -102,8 +107,24 @@ fn output_is_refused() {
 }
 
 #[test]
-fn a_checkpoints_put_hangs() {
-    ride_out(("PUT", "/checkpoints/", Hang), &["store to take", "/checkpoints/"]);
+fn a_checkpoints_put_that_hangs_is_named_and_holds_up_no_output() {
+    let Some(night) = Night::begin() else { return };
+    let scene = &night.scene;
+    night.gate.set(Some(("PUT", "/checkpoints/", Hang)));
+    let is_explained = || {
+        let status = scene.status("night");
+        let cause = status["no_checkpoint"].as_str().unwrap_or_default();
+        cause.contains("store to take") && cause.contains("/checkpoints/")
+    };
+    eventually("the cause", || is_explained().then_some(()));
+    let start = Instant::now();
+    while start.elapsed() < OUTAGE {
+        assert!(is_explained(), "{}", scene.status("night"));
+        let saved = scene.status("night")["sinks"]["out"]["saved_bytes"].as_u64().unwrap();
+        scene.await_saved("night", "out", saved + 80);
+    }
+    scene.await_stall("night", "/checkpoints/");
+    night.end_outage();
 }
 
 #[test]

@@ -189,11 +189,16 @@ impl Gatherer {
         };
         let whole = self.note_outcome(batch.motion.watch(put).await.map_err(|error| error.to_string()));
         self.lock_pace().end(start);
-        if let Some(whole) = whole.as_ref().ok().filter(|_| !first.is_read_back && self.store.is_bucket()) {
-            self.recent.keep(&self.budget, whole, &batch.chunks);
-        }
+        whole.iter().for_each(|whole| self.keep(whole, &batch.chunks, first.is_read_back));
         for (start, sender) in batch.offers {
             _ = sender.send(whole.clone().map(|whole| Outcome::Stored(Stored { start, ..whole })));
+        }
+    }
+
+    /// Keeps output for its followers, if a server may hold their reads up.
+    pub(super) fn keep(&self, stored: &Stored, chunks: &[Bytes], is_read_back: bool) {
+        if !is_read_back && self.store.is_bucket() {
+            self.recent.keep(&self.budget, stored, chunks);
         }
     }
 

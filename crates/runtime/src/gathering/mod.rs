@@ -114,9 +114,9 @@ impl Puts {
         }
         let window = Duration::from_nanos(window);
         let offer = Offer { name: name.clone(), group, window, is_read_back, length: length as u32 };
-        match Box::pin(self.gather(by, offer, chunks, patience == 0)).await {
+        match Box::pin(self.gather(by, offer, chunks.clone(), patience == 0)).await {
             Some(stored) => Ok(stored),
-            None => alone.await,
+            None => alone.await.inspect(|stored| self.gatherer.keep(stored, &chunks, is_read_back)),
         }
     }
 

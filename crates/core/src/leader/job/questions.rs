@@ -71,7 +71,8 @@ impl Job {
     pub fn usage(&self) -> Option<Usage> {
         let run = self.placed()?;
         let usage: Usage = run.usage.values().sum();
-        Some(Usage { no_checkpoint: run.checkpoints.obstacle(usage.spilled_bytes > 0), ..usage })
+        let obstacle = run.checkpoints.obstacle(usage.spilled_bytes > 0);
+        Some(Usage { no_checkpoint: obstacle.or_else(|| run.store_waits.failure()), ..usage })
     }
 
     pub fn note_glances(&mut self, now: Time, link: Link, life: Epoch, glances: Vec<Glance>) {

@@ -52,6 +52,14 @@ impl StoreWaits {
         self.open.get(&link).map(|(_, cause)| &*cause.words)
     }
 
+    /// A request that fails holds up every checkpoint, though more urgent output may pass.
+    pub fn failure(&self) -> Option<String> {
+        self.open
+            .values()
+            .find(|(_, cause)| cause.reason != Reason::StoreSlow)
+            .map(|(_, cause)| cause.words.to_string())
+    }
+
     pub fn is_unable(&self, link: Link) -> bool {
         self.unable.contains_key(&link)
     }
