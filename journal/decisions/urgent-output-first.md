@@ -18,7 +18,7 @@ The second gatherer is the cluster's budget for repeats: if the store is slow, s
 
 ## Measurements
 
-All are on one machine that was loaded to several times its cores, and each is of one run. The new builds were less optimized than 68b224c4.
+All are on one machine that was loaded to several times its cores, and each figure is of one run. The new builds were less optimized than 68b224c4.
 
 **Bursts.** 96 workers save beams and weights, and 58 of them 5.76 MB every 10 s, behind a gateway that shares six cores at an erasure-coded store's prices. That uses 86% of them. Calm, beams are 0.35 s behind.
 
@@ -38,8 +38,9 @@ That load has one sink on a worker and no dumps, so it does not show what the la
 | repeats at keys that answer | 6.6 s; 14.9 s | a follower's read of an object on the frozen server |
 | followers ask gatherers | 13.3 s | the same, probably since that gatherer had just been replaced. Looks at a mark cost 2 s, twice |
 | those two mended | 1.2, 1.2, 1.7, 3.3 and 11.7 s | in the last, a follower's read again, probably of an object that a worker had put without its gatherers |
+| such a worker keeps its object too | 2.5 and 2.8 s | not traced. `status` showed the saving itself late |
 
-Nearly every repeat is answered 10 to 20 ms after it is begun.
+So the aim of 2 s was met in three runs of the last seven. Nearly every repeat is answered 10 to 20 ms after it is begun.
 
 ## What MinIO does meanwhile
 

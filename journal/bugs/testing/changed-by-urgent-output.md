@@ -11,6 +11,6 @@
 | `a_locked_mark_is_awaited_only_until_a_newer_one_shows` | The locked look ends at the first question to etcd that shows a newer mark, after 5.5 s and not 6. A slow look is still awaited | The caller then looks at that mark |
 | `outages::a_checkpoints_put_hangs` | The job is no longer paused. `no_checkpoint` must name the put throughout, a stall must too, and output must go on being saved | A failing checkpoint stopped all output, and no longer does |
 
-A tester (a model) who did not write them read the changes. None is weaker, and the bound on turns is stricter. The first script has no bound on tries that do not count, so it would run into its time limit if the job's other worker never gathered.
+A tester (a model) who did not write them read all but the last change. None is weaker, and the bound on turns is stricter. The first script has no bound on tries that do not count, so it would run into its time limit if the job's other worker never gathered.
 
 That tester ran a sink of 8-byte and 300 KiB tokens, `export --free` and a follower through 17 drains, beside kills, `set`, frozen gatherers, and gatherers that the bucket did not answer. All bytes were right. A full store and narrow links were not tried.
