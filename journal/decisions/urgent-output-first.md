@@ -18,7 +18,7 @@ The second gatherer is the cluster's budget for repeats: if the store is slow, s
 
 ## Measurements
 
-All are on one machine that was loaded to several times its cores, and each figure is of one run. The new builds were less optimized than 68b224c4.
+All but the last are on one machine that was loaded to several times its cores, and each figure is of one run. The new builds were less optimized than 68b224c4.
 
 **Bursts.** 96 workers save beams and weights, and 58 of them 5.76 MB every 10 s, behind a gateway that shares six cores at an erasure-coded store's prices. That uses 86% of them. Calm, beams are 0.35 s behind.
 
@@ -41,6 +41,9 @@ That load has one sink on a worker and no dumps, so it does not show what the la
 | such a worker keeps its object too | 2.5 and 2.8 s | not traced. `status` showed the saving itself late |
 
 So the aim of 2 s was met in three runs of the last seven. Nearly every repeat is answered 10 to 20 ms after it is begun.
+
+**On 400 workers,** in nine runs, the store was offered 1.01 to 1.07 times the output and checkpoints. But seven had stall events for puts that took over 3 s, most of them at the first
+integration or the last, and the last output came 2.5 to 4 s after the computing. So the turns may begin too few, or grow too slowly. The records do not count them.
 
 ## What MinIO does meanwhile
 

@@ -11,5 +11,5 @@
 **A second reader's verdict,** from this table and the lines that the simulator's checks lost. The fourth and fifth are stricter than before.
 The first three are narrower, each only for a life that is being replaced, and none touches the comparison of bytes. After the first, no planted rule shows that a replaced life's other news is ignored.
 
-A tester (a model) who did not write them read the three changes. The second is stricter. The first plants a narrower fault, which is still caught. The third is weaker: a life in any seat forgets the
+A tester (a model) who did not write them read the first three changes. The second is stricter. The first plants a narrower fault, which is still caught. The third is weaker: a life in any seat forgets the
 request, so while seats move every second or two that check seldom has time to fail. It should forget only a request of the seat that moved.
