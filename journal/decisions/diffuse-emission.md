@@ -45,6 +45,8 @@ The rule is `rules = 2`. The generators' sky keeps 1: it has nothing that the mo
 **The misses** are arrays with no baseline much over ten wavelengths, where only 80% of 16 gains are in fact within 10%. With a flux of 0.05 those 24 nights all had over 90%.
 Sixteen antennas also miss (0.23) beside 100 unlisted sources of up to a fifth of the calibrator, where 96 keep all. Twelve in a core have 0.62, and eight 0.05.
 
+A tester (a model) made other skies, and found the limit wider. A filled disc 16 wavelengths across had 0.34 to 0.93 with 64 antennas, and 0.84 to 0.99 with 96. Errors were 0.2 to 0.52 of the bounds. An unlisted Sun of 2.5 times the calibrator left 0 to 12%.
+
 ## Cost
 
 One polarisation of one channel, at the best of five, in three turns of a build with `opt-level = 2`:
