@@ -9,5 +9,3 @@
 A tester (a model) who did not write them read the changes. The first allows more than before, but only growth up to what some life of the job had really written, which is the check's stated rule. The others are as strict.
 
 That tester began 12 copies on real workers, and made a `set`, cut pairs, or killed the leader or the late worker as they began. Five took over, and all bytes were right. A `stop`, a mend and live input were not tried.
-**Tester's verdict (`guests`, from the diffs):** as strict. I met seed 1480 on my own, with no copy, and the growth was needed. The
-other changes only add checks.
