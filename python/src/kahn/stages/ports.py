@@ -133,6 +133,9 @@ class Out(Port):
         """Sends a copy of an array as one token. It never waits."""
         if self.send is None:
             raise StageError("a token can be written only to a port of `self`, in `fire` or `finish`")
+        # A subclass may have a mask, so only plain arrays leave a port.
+        if type(token) is not np.ndarray and isinstance(token, np.ndarray):
+            token = self.checked(token)
         self.send(token)
 
 
