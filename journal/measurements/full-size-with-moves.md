@@ -88,3 +88,12 @@ The network was not measured here, so the workers' limit takes its rate from [th
 - **A host.** From 29 s on, run 8 waited mostly for the links of one worker that had a guest. Nothing was withheld from its machine, so it was never relieved.
 - **Memory.** Run 3 dropped 8 of its 11 copies, since their writers had let kept tokens go.
 - **The store.** Workers offered it 1.01 to 1.07 times the output and checkpoints that it took. The last output ended 1.2 to 3.7 s after the computing, against up to 9 s before.
+
+## The questions for the second build
+
+Seats now move only for what they have cost the job, and relays are on. The machines above were calm, so:
+
+1. With six machines left a fifth of their cores for 25 s, does a copy or a plain move keep the lag down?
+2. How does the build compare with fbd7538b, by turns?
+3. Does the lag hold with a dozen machines cut off from half of the others?
+4. What is the lag of a live night now that holders settle, and does a later job read the same bytes?
