@@ -94,3 +94,11 @@ On real processes, with eight idle workers and no spare, a killed worker's seat 
 - The log keeps a number for each life of a run, to find stray output. That is about 20 bytes a move, until the run ends.
 - Every seat gets the whole list of lives for each move.
 - A recovery's `replaced` names one heir for a worker that had several seats.
+
+## Found on real workers
+
+- **`Job::sinks` is keyed by a sink's number, and a mend shifts process ids.** A takeover read the keys as ids, and compared a sink with
+  another's output. `Job::sinks_by_process` is now used. The simulator missed it, since its mended jobs always run with their old ids.
+  No kept test has a copy after such a mend. `findings/stalls.rs::saved` still reads by process id.
+- **Slow seats made a live job's checkpoints rare,** now that a move abandons none. After a move the next is quick, if the last was
+  ordered over 20 s before. That has not been measured.

@@ -6,7 +6,7 @@ use super::after;
 use crate::Tally;
 use crate::faults::Fault;
 use crate::kinds::OUTSIDE;
-use crate::scenario::{Scenario, Workload};
+use crate::scenario::{AMPLE_MEMORY, Scenario, Workload};
 use crate::world::{Habit, World};
 
 /// Each seed's scenario is changed in some way first. With `TRACE`, only that seed runs, and prints all that happens.
@@ -59,7 +59,15 @@ fn users_sinks_write_the_same_bytes_in_every_run() {
 
 #[test]
 fn stages_come_and_go_among_backlogs_and_initial_tokens() {
-    let tally = mend_often(Habit::Pauses, |_| {});
+    // Few jobs that are drawn have initial tokens and last long enough.
+    let with_a_loop = |seed| {
+        let workload = super::lives::stream(&mut fastrand::Rng::with_seed(seed));
+        let traps = [after(2, Fault::Mend, 1); 3];
+        super::simulate(seed, &super::scenario(3, (AMPLE_MEMORY, 0), vec![workload], &traps))
+    };
+    let looped = super::seeds(64).into_par_iter().map(with_a_loop).reduce(Tally::default, Tally::merge);
+    println!("{looped}");
+    let tally = mend_often(Habit::Pauses, |_| {}).merge(looped);
     for reached in [
         "mends that add a stage",
         "mends that remove a stage",
