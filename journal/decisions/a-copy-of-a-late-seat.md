@@ -33,7 +33,7 @@ A fluid model of the recorded slow spells ranked the ways. Its machines were too
 | meets a `set`, a `stop`, a mend or an ending; lacks memory or tokens; fails | it is dropped, with a `move` event whose code is `copy_dropped` |
 | has a sink that may write outside the store | its shard opens nothing, and the seat moves plainly. The leader has no kinds, so only the shard can tell |
 
-The code is in `core/src/leader/job/copies/`, `shard/src/copying.rs` and `shard/src/channels/fetching.rs`. `KAHN_MOVES=plain` in the leader's environment turns copies off.
+The code is in `core/src/leader/job/copies/`, `shard/src/copying.rs` and `shard/src/channels/fetching.rs`. Copies are off unless the leader's environment has `KAHN_COPIES`.
 
 ## The options
 

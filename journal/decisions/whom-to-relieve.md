@@ -5,7 +5,7 @@
 [The old rule](stragglers.md) moved one seat at a time, only to a spare, and raised its price with each move. It judged from a reading that waited for every shard, the late ones too.
 An unpaced job had no floors, so balancing restarted it whole, which [did harm](../measurements/full-size-with-slack.md) in three full-size runs of five.
 
-**The new rule ends those restarts. It has not been shown to gain on real machines.** It is in `core/src/leader/job/relief/`.
+**The new rule ends those restarts. It has not been shown to gain on real machines,** so busy hosts and floors for unpaced jobs are off unless the workers have `KAHN_GUESTS`. It is in `core/src/leader/job/relief/`.
 
 ## The rule
 

@@ -67,6 +67,7 @@ pub struct Node {
     is_leaving: bool,
     most_at_once: usize,
     makes_copies: bool,
+    spreads_seats: bool,
     actions: VecDeque<Action>,
 }
 
@@ -108,6 +109,7 @@ impl Node {
             is_leaving: false,
             most_at_once: MOST_AT_ONCE,
             makes_copies: true,
+            spreads_seats: true,
             actions: Default::default(),
         }
     }
@@ -120,6 +122,11 @@ impl Node {
     /// Has it stop a seat before its next life replays, whenever it leads, and start no copies.
     pub fn move_plainly(&mut self) {
         self.makes_copies = false;
+    }
+
+    /// Has it move slow workers' seats only to spares, and only in paced and live jobs, whenever it leads.
+    pub fn move_only_to_spares(&mut self) {
+        self.spreads_seats = false;
     }
 
     /// Whether it believes that it leads.
@@ -283,7 +290,7 @@ impl Node {
             victory,
             registry,
             budget,
-            (self.most_at_once, self.makes_copies),
+            (self.most_at_once, self.makes_copies, self.spreads_seats),
             &mut self.io,
         );
         for link in std::mem::take(&mut self.standby_links) {

@@ -296,10 +296,16 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         },
         clock.moment(),
     );
-    // A plain move sends no input twice, and holds a seat's memory on one worker at a time. It is off since the seat then
-    // stands still for its whole replay. Use it where links are too narrow for that input. See
+    // Busy hosts, and floors for unpaced jobs, let seats leave slow machines with no spare. That is off, since on real machines
+    // it has gained nothing, and has often made a job slower. Turn it on where some stay far too slow, and spares are few. See
+    // `journal/decisions/whom-to-relieve.md`.
+    if std::env::var_os("KAHN_GUESTS").is_none() {
+        node.move_only_to_spares();
+    }
+    // A copy cuts a moving seat's pause from hundreds of milliseconds to tens. It is off, since it has not lowered a job's lag,
+    // and in a few simulated runs a deadlock outlasts it. Turn it on once those are traced. See
     // `journal/decisions/a-copy-of-a-late-seat.md`.
-    if std::env::var_os("KAHN_MOVES").is_some_and(|moves| moves == "plain") {
+    if std::env::var_os("KAHN_COPIES").is_none() {
         node.move_plainly();
     }
     let storage = Storage::new(store.clone(), journal, puts, config.memory);

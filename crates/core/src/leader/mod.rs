@@ -77,7 +77,7 @@ impl Leader {
         Victory { ledger, predecessor }: Victory,
         registry: Arc<Registry>,
         budget: Arc<Budget>,
-        (most_at_once, makes_copies): (usize, bool),
+        (most_at_once, makes_copies, spreads_seats): (usize, bool, bool),
         io: &mut Io,
     ) -> Self {
         let mut leader = Self {
@@ -88,6 +88,7 @@ impl Leader {
                 budget,
                 most_at_once,
                 makes_copies,
+                spreads_seats,
                 launches: Default::default(),
                 needs_memory: false,
             },

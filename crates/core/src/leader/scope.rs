@@ -21,6 +21,8 @@ pub(super) struct OwnWorker {
     pub most_at_once: usize,
     /// Whether a seat that only moves may do so by a copy.
     pub makes_copies: bool,
+    /// Whether slow workers' seats may go to busy ones, and unpaced jobs take up floors for that.
+    pub spreads_seats: bool,
     /// The runs of larger networks that wait to be placed.
     pub launches: Queue,
     /// A job's graph waits for memory that the worker's queues hold.

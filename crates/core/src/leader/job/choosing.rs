@@ -30,8 +30,9 @@ impl Job {
         if run.is_dormant {
             // An earlier leader may have woken them.
             let mut held = scope.members.iter().flat_map(|(_, member)| member.floors.keys());
-            let is_wanted =
-                (is_looming || !due.is_empty()) && room::could_keep(scope, placement, &run.roster.layout);
+            let is_wanted = scope.own.spreads_seats
+                && (is_looming || !due.is_empty())
+                && room::could_keep(scope, placement, &run.roster.layout);
             if is_wanted || held.any(|id| id.run == scope.run) {
                 tracing::info!(
                     "{} raises floors from now on, so that seats can leave slow machines",

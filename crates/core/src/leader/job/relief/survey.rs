@@ -104,6 +104,7 @@ impl Survey {
                 suspected.or(seen.shown).into_iter().fold(member.expected_speed() / usual_speed, f64::min);
             // A slow machine's speed wanders too far for it to be a host, even with no seat.
             let may_host = fit.contains(&link)
+                && (scope.own.spreads_seats || seen.seats == 0)
                 && member.expected_speed() >= SLOW * usual_speed
                 && !member.is_quiet(now)
                 && !seen.is_settling;
