@@ -25,11 +25,12 @@ use crate::leader::scope::Scope;
 impl Job {
     /// As [`Job::successor`], for a life that could also wait.
     fn relief(&self, scope: &Scope, seat: Seat) -> Option<Contact> {
-        self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
+        let run = self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
         // A host that is in trouble itself is better than none only once the worker is lost.
         let is_heard =
             |host: &Contact| scope.members.find(host.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
-        self.successor(scope, seat).filter(is_heard)
+        let may_host = |&host: &Contact| scope.own.spreads_seats || run.roster.seats_of(host).is_empty();
+        self.successor(scope, seat).filter(is_heard).filter(may_host)
     }
 
     /// A worker has been silent for a moment. A needless life costs less than waiting until it is surely lost.
