@@ -151,13 +151,15 @@ impl Channels {
         let Far::Journal(journal) = &mut end.far else { panic!("only a live source reads the journal") };
         if 2 * queue.weight() <= end.share && journal.asked.is_none() {
             let token_bytes = end.footprint.sizes.heaviest();
+            // Short tokens are copied into the queue, and both copies must fit in its share.
+            let room = (end.share - queue.weight()) / if end.footprint.sizes.packs() { 2 } else { 1 };
             outbox.reports.push(Report::ReadJournal(JournalRead {
                 end: index.raw(),
                 process: journal.process,
                 source: journal.source.clone(),
                 offset: queue.pushed() * token_bytes,
                 token_bytes,
-                tokens: *journal.asked.insert(((end.share - queue.weight()) / token_bytes).max(1)),
+                tokens: *journal.asked.insert((room / token_bytes).max(1)),
                 may_wait: journal.has_caught_up,
             }));
         }
