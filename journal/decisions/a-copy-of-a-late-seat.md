@@ -1,5 +1,7 @@
 # A copy of a late seat
 
+**Copies are off by default,** since [on real machines](../measurements/full-size-with-moves.md) they shortened a move's pause and not the job's lag.
+
 **The problem.** With deep queues, the job still ran at the pace of the few machines that were out of cores, while [the mean machine was idle for two thirds of the time](../measurements/full-size-with-slack.md).
 A seat must leave such a machine. But a [plain move](guests.md) stops the seat, and its next life first replays from a floor that is up to 2 s old. Every beam waits for that, about once a second at full size.
 A fluid model of the recorded slow spells ranked the ways. Its machines were too fast, so only its order counts.

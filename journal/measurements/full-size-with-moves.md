@@ -97,3 +97,112 @@ Seats now move only for what they have cost the job, and relays are on. The mach
 2. How does the build compare with fbd7538b, by turns?
 3. Does the lag hold with a dozen machines cut off from half of the others?
 4. What is the lag of a live night now that holders settle, and does a later job read the same bytes?
+
+## The second build, on rough hosts
+
+**Moves made the lag worse here too, so busy hosts and copies are now off by default. No paced or live run kept up, in either build.**
+
+0fb94627 ran on Zen 4 machines whose hosts withheld 11 to 21% of the time, and more as the runs went on. In the live run 65 machines lost over a core, against 2 in [the first live night](first-live-night-with-slack.md).
+So these figures cannot be compared with the other clusters'. Each is of one run. The workers' limit again takes the network's rate from that night's cluster.
+
+### Six slowed machines
+
+From about the sixth second, `fleet.fault slow --share 0.2` struck six machines for 25 s. Seats could go to busy workers.
+
+|  | 1, copies | 2, no moves | 3, plain moves |
+| --- | --- | --- | --- |
+| workers; seconds of sky; pace | 400; 41.0; 1.0 | 400; 41.0; 1.0 | 400; 28.1; 1.0 |
+| it took | **67.0 s** | **59.8 s** | **67.9 s**, cancelled |
+| digest | 0eee362393fd81aa | 0eee362393fd81aa | ed2ef50a5da58bdd |
+| recoveries and moves | lives 23, whole restarts 0, copies dropped 12 | lives 0, whole restarts 0, copies dropped 0 | lives 21, whole restarts 1, copies dropped 0 |
+| the first beam | 3.2 s | 2.4 s | 2.6 s |
+| lag of beams: median; slowest 1% | 20.05; 22.12 s, of 391 | 12.75; 15.51 s, of 391 | 23.06; 37.07 s, of 296 |
+| its median in each fifth | 10.6, 18.4, 20.2, 20.4, 21.2 | 4.1, 10.4, 14.1, 13.1, 12.7 | 2.2, 4.6, 23.0, 27.8, 34.0 |
+| the workers' limit | 8.8 s | 8.8 s |  |
+| the store's limit, at its best three seconds' rate | 16.0 s | 16.5 s | 11.4 s |
+| GB saved; sent to the store | 11.0; 11.4 | 11.0; 11.5 | 5.7; 6.1 |
+| the store's cores | 4.6 | 5.2 | 3.7 |
+| begun: half, 90%, last machine | 3.3, 4.5, 6.3 s | 3.2, 3.6, 5.3 s | 2.6, 3.0, 18.8 s |
+| half computed | 39.7, 40.7, 44.5 s | 33.1, 34.3, 36.1 s | 32.0, 37.8, 45.0 s |
+| computed | 62.0, 62.7, 63.5 s | 52.7, 53.2, 55.3 s | 67.3, 67.7, 67.8 s |
+| sent, by then to the store | 62.7, 66.0, 66.9 s | 57.3, 58.7, 59.5 s | 67.2, 67.7, 67.8 s |
+| up to the 90%: computing | 6.3% | 7.2% | 5.0% |
+| up to the 90%: kahn's sockets | 2.9% | 2.5% | 2.1% |
+| up to the 90%: kahn's other threads | 0.9% | 0.9% | 0.9% |
+| up to the 90%: outside kahn | 11.6% | 11.9% | 10.6% |
+| up to the 90%: disks | 0.1% | 0.1% | 0.1% |
+| up to the 90%: withheld by the hosts | 13.0% | 12.5% | 11.4% |
+| up to the 90%: idle | 65.1% | 64.9% | 69.8% |
+| the last tenth; all: share of their CPU given | 68%; 69% | 56%; 69% | 75%; 68% |
+| the last tenth; all: seconds computed | 14.1; 15.8 | 15.4; 15.2 | 13.7; 13.5 |
+| a worker's peak memory | 1207 MiB | 1167 MiB | 1074 MiB |
+| the sinks waited for | network 63%, cpu 31%, store 1% | cpu 63%, network 32%, store 5% | network 56%, cpu 31%, silence 12%, store 1% |
+| of waits for workers, for the tenth that was slowest just then | 43% | 40% | 10% |
+| a plain put of 256 kB: median; slowest 1% | 0.06; 0.45 s, of 202 | 0.05; 0.81 s, of 180 | 0.07; 0.46 s, of 200 |
+| `status` with `workers` | 1.12; 3.13 s, of 22; 0 failed | 1.07; 3.20 s, of 20; 0 failed | 1.15; 2.52 s, of 22; 0 failed |
+
+- The pause of a takeover was 11 to 32 ms among the first dozen, and that of a plain move 80 to 660 ms. But the slowed machines' seats moved only at 15 s and later by copies, since the allowance of one move a second had gone to others, or their copies were dropped for lack of kept tokens.
+- Run 3 restarted whole, since a writer no longer had the tokens that a moved seat needed.
+- With no moves the lag also stayed at 13 s after the slowness had ended. So the job had no pace to spare on these hosts, and a guest's extra work had nowhere to go.
+
+### By turns with fbd7538b
+
+Both had `--no-balancing`. Runs 5 to 7 were ended after about 64 s, when the next run began by a schedule that was too tight. So only these figures of theirs count.
+
+| | 0fb94627 | fbd7538b |
+| --- | --- | --- |
+| unpaced, runs 4 and 5 | finished in 37.3 s | 264 of 391 beams by then |
+| paced, runs 6 and 7: beams by then | 366 | 236 |
+| their lag: median; slowest 1% | 10.3; 23.6 s, rising | 20.3; 39.5 s, rising |
+
+### Unpaced, cut and live
+
+These had `--no-balancing` too. In run 8, twelve machines were cut off from half of the others from the 11th second on. Run 9 had `--silence 0.5`.
+
+|  | 4, unpaced | 8, paced, with a cut | 9, live |
+| --- | --- | --- | --- |
+| workers; seconds of sky; pace | 400; 41.0; none | 400; 28.7; 1.0 | 400; 3.5; 1 |
+| it took | **37.3 s** | **61.6 s**, cancelled | **68.6 s**, cancelled |
+| digest | 0eee362393fd81aa | 5fc578edafc7fa39 | 6784dd9e7d3917c6 |
+| recoveries and moves | lives 0, whole restarts 0, copies dropped 0 | lives 2, whole restarts 0, copies dropped 0 | lives 3, whole restarts 0, copies dropped 0 |
+| the first beam | 2.6 s | 6.7 s | 47.2 s |
+| lag of beams: median; slowest 1% |  | 25.43; 30.79 s, of 296 | 47.14; 62.72 s, of 61 |
+| its median in each fifth |  | 17.3, 18.6, 25.2, 28.7, 28.2 | 47.1, 47.2, 46.3, 47.2, 62.4 |
+| the store's limit, at its best three seconds' rate | 18.9 s | 17.3 s | 2.2 s |
+| GB saved; sent to the store | 11.0; 11.4 | 6.4; 6.8 | 0.1; 2.0 |
+| the store's cores | 7.2 | 4.7 | 11.1 |
+| begun: half, 90%, last machine | 2.9, 3.4, 5.2 s | 3.3, 4.6, 17.4 s | 2.3, 3.3, 6.3 s |
+| half computed | 17.0, 17.8, 19.3 s | 40.7, 41.6, 43.1 s | 48.4, 49.3, 56.1 s |
+| computed | 28.8, 29.3, 30.0 s | 61.1, 61.5, 61.5 s | 68.2, 68.5, 68.6 s |
+| sent, by then to the store | 32.7, 36.1, 37.0 s | 61.0, 61.5, 61.5 s | 68.2, 68.5, 68.6 s |
+| up to the 90%: computing | 11.5% | 5.5% | 1.6% |
+| up to the 90%: kahn's sockets | 3.6% | 2.7% | 5.2% |
+| up to the 90%: kahn's other threads | 0.3% | 0.8% | 0.7% |
+| up to the 90%: outside kahn | 12.3% | 10.8% | 19.4% |
+| up to the 90%: disks | 0.1% | 0.2% | 8.7% |
+| up to the 90%: withheld by the hosts | 12.0% | 17.1% | 21.3% |
+| up to the 90%: idle | 60.2% | 62.9% | 43.2% |
+| the last tenth; all: share of their CPU given | 71%; 75% | 68%; 61% | 60%; 65% |
+| the last tenth; all: seconds computed | 12.9; 13.2 | 14.2; 13.6 | 4.9; 4.3 |
+| a worker's peak memory | 876 MiB | 1037 MiB | 1162 MiB |
+| the sinks waited for | network 58%, cpu 19%, store 1% | network 47%, cpu 24%, store 23%, silence 6% | holder 72%, input 23%, cpu 4%, network 1% |
+| of waits for workers, for the tenth that was slowest just then | 53% | 28% | 30% |
+| a plain put of 256 kB: median; slowest 1% | 0.09; 0.96 s, of 96 | 0.09; 1.25 s, of 159 | 0.13; 3.04 s, of 182 |
+| `status` with `workers` | 1.49; 4.22 s, of 11; 0 failed | 1.34; 4.24 s, of 18; 0 failed | 4.49; 10.26 s, of 14; 0 failed |
+| the workers' limit | 8.0 s |  |  |
+
+- **The cut.** Streams took 6,600 new paths, 3,800 of them in one second, and the job went on saving. No worker of the twelve machines was replaced. Two of a starved machine were, one before the cut.
+  The job was 17 s behind from its start, so this does not show what the cut added.
+- **The live night failed.** Its first beam took 47 s. Holders changed about 5,000 times, and the sinks waited for holders 72% of the time. Workers also went through relays to the store or etcd 429 times, with no link cut.
+  No other build ran live on these hosts. So it is not known how much of this is due to them, to the shorter `--silence`, or to [the holders' new rules](../decisions/holders-settle.md) and [relays](../decisions/relays.md). **That comparison comes first next time.**
+- The bytes of no live run were checked. Gap events place at most 4,000 ranges each, which was under a tenth of the gaps. A second job was meant to read the same samples, but `--start` does not do that for the simulated sky.
+
+## Wrong guesses
+
+- That the fluid model's ranking would hold. It charges a guest nothing but CPU. Here a move also needs kept tokens, loans and 400 new streams, all when memory and cores are shortest.
+- That a machine's speed tells whether it is a good host. Jobs mostly wait for `network`, on machines whose tunnels are starved, and hosts with guests were often named next.
+
+## What stands in the way
+
+The workers are idle for 53 to 76% of the time in generators' runs, and wait for the slowest machines' links. On calm hosts slack alone meets the floors of lag. On rough ones nothing yet does.
+A move can help only once a guest has its memory and loans before it comes, and its writers keep their tokens for it.
