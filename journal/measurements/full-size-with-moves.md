@@ -141,7 +141,7 @@ From about the sixth second, `fleet.fault slow --share 0.2` struck six machines 
 | a plain put of 256 kB: median; slowest 1% | 0.06; 0.45 s, of 202 | 0.05; 0.81 s, of 180 | 0.07; 0.46 s, of 200 |
 | `status` with `workers` | 1.12; 3.13 s, of 22; 0 failed | 1.07; 3.20 s, of 20; 0 failed | 1.15; 2.52 s, of 22; 0 failed |
 
-- The pause of a takeover was 11 to 32 ms among the first dozen, and that of a plain move 80 to 660 ms. But the slowed machines' seats moved only at 15 s and later by copies. Ten others had moved first, and 12 copies were dropped, mostly for lack of kept tokens.
+- The pause of a takeover was 11 to 32 ms among the first dozen, and that of a plain move 80 to 660 ms. But the slowed machines' seats moved only at 15 s and later by copies. Ten others had moved first, and 12 copies were dropped in all, at least seven for lack of kept tokens.
 - Run 3 restarted whole, since a writer no longer had the tokens that a moved seat needed.
 - With no moves the lag also stayed at 13 s after the slowness had ended. So the job had no pace to spare on these hosts.
 
