@@ -1,6 +1,6 @@
 # Checks changed since 68b224c4
 
-Judged at b0aec3f6 by a reviewer (a model) who wrote none of them, by reading. Nothing was run. The authors' reasons are in `changed-by-*.md`.
+Judged at 91b3bd86 by a reviewer (a model) who wrote none of them, by reading. Nothing was run. The authors' reasons are in `changed-by-*.md`.
 
 | check | verdict |
 | --- | --- |
