@@ -21,3 +21,5 @@ Judged at 91b3bd86 by a reviewer (a model) who wrote none of them, by reading. N
 | other unit tests of plans, gatherers, turns, marks, keys, streams and solvers, and `limits.rs` | As strict or stricter |
 | three scripts of relays, two Python tests, and the NumPy model | As strict. No assertion, limit or tolerance changed |
 | `docs/promises.md`, `.ci/`, `open.txt`, `timed.txt` | One more promise, and the rest as before |
+
+Since this review, the three scripts of freeing exports ask `kahn workers` which worker gathers, and seed 12 is a known issue. Nobody else has checked those edits.

@@ -1,6 +1,7 @@
 """A freeing export beside a worker that is held up, with some of its output under way."""
 
 import glob
+import json
 import signal
 import time
 from subprocess import DEVNULL
@@ -21,14 +22,15 @@ def checkpoints(cluster, job, number="1"):
 
 def export_beside_a_pause(cluster, job, leader):
     """Returns what is wrong with the job's output afterwards, if anything."""
-    # The last worker puts the others' output in the store. Holding it for a moment makes sure that the held one has
+    # One worker puts the others' output in the store. Holding it for a moment makes sure that the held one has
     # some under way. Without that, this shows in about one try of ten.
-    *others, last = cluster.status(job)["workers"]
-    held = cluster.workers[next(w for w in others if w != leader)]
-    cluster.workers[last].send_signal(signal.SIGSTOP)
+    listed = json.loads(cluster.kahn("workers", "--json").stdout)["workers"]
+    gatherer = next(it["address"] for it in listed if it["is_gatherer"])
+    held = cluster.workers[next(w for w in cluster.status(job)["workers"] if w not in (leader, gatherer))]
+    cluster.workers[gatherer].send_signal(signal.SIGSTOP)
     time.sleep(0.06)
     held.send_signal(signal.SIGSTOP)
-    cluster.workers[last].send_signal(signal.SIGCONT)
+    cluster.workers[gatherer].send_signal(signal.SIGCONT)
     time.sleep(0.3)
     archive = f"{cluster.folder}/{job}"
     first = cluster.kahn("export", job, archive, "--free")

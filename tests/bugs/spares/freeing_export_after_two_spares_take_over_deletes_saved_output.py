@@ -52,18 +52,19 @@ with Cluster() as site:
         site.start(2, memory="128MiB")
         time.sleep(1.5)
         spares, leader = [it for it in site.workers if it not in old], site.leader()
-        *others, last = site.status("job")["workers"]
+        gatherer = next(it["address"] for it in site.members() if it["is_gatherer"])
+        others = [it for it in site.status("job")["workers"] if it != gatherer]
         seen = early_objects()
         for victim in [it for it in others if it != leader][attempt % 2 :][:2]:
             site.workers[victim].send_signal(HOW)
         comes_true(lambda: early_objects() - seen, 1, 0.002)
         time.sleep(3 if CONTROL else 0.05)
-        # The last worker puts the others' output in the store. Holding it for a moment makes sure that the held one has
+        # One worker puts the others' output in the store. Holding it for a moment makes sure that the held one has
         # some under way.
-        site.workers[last].send_signal(signal.SIGSTOP)
+        site.workers[gatherer].send_signal(signal.SIGSTOP)
         time.sleep(0.06)
         site.workers[spares[0]].send_signal(signal.SIGSTOP)
-        site.workers[last].send_signal(signal.SIGCONT)
+        site.workers[gatherer].send_signal(signal.SIGCONT)
         time.sleep(0.2)
         site.call("export", "job", archive, "--free")
         site.workers[spares[0]].send_signal(signal.SIGCONT)
