@@ -25,12 +25,11 @@ use crate::leader::scope::Scope;
 impl Job {
     /// As [`Job::successor`], for a life that could also wait.
     fn relief(&self, scope: &Scope, seat: Seat) -> Option<Contact> {
-        let run = self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
+        self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
         // A host that is in trouble itself is better than none only once the worker is lost.
         let is_heard =
             |host: &Contact| scope.members.find(host.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
-        let may_host = |&host: &Contact| scope.own.spreads_seats || run.roster.seats_of(host).is_empty();
-        self.successor(scope, seat).filter(is_heard).filter(may_host)
+        self.successor(scope, seat).filter(is_heard)
     }
 
     /// A worker has been silent for a moment. A needless life costs less than waiting until it is surely lost.
@@ -41,7 +40,8 @@ impl Job {
             let mut sinks = scope.job.sinks_by_process();
             sinks.any(|(process, sink)| sink.writes_outside && run.roster.index_of(process) as Seat == seat)
         };
-        let is_free = |&seat: &Seat| self.relief(scope, seat).is_some() && !writes_outside(seat);
+        let may_host = |host| scope.own.spreads_seats || run.roster.seats_of(host).is_empty();
+        let is_free = |&seat: &Seat| self.relief(scope, seat).is_some_and(may_host) && !writes_outside(seat);
         // One at a time, since the next may then have nowhere to go.
         if let Some(seat) = run.roster.seats_of(worker).into_iter().find(is_free) {
             self.replace_seats(scope, &[seat], Interruption::Lost(vec![(worker, Loss::Silent)]));
