@@ -131,7 +131,7 @@ mod tests {
     fn the_messages_are_those_of_this_protocol() {
         assert_eq!(
             (PROTOCOL, shape::<Control>() ^ shape::<kahn_protocol::plan::WorkerPlan>(), shape::<Letter>()),
-            (14, 2416260834, 1473450799),
+            (14, 4117672288, 1473450799),
             "a message has changed: raise PROTOCOL if this one has been released, and note the new sums"
         );
         assert_eq!(Control::Committed(7, 9).encode(), &b"\x81\xa9Committed\x92\x07\x09"[..]);
